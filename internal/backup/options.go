@@ -27,6 +27,7 @@ type Stream interface {
 	published.Stream
 	repair.IndexWriter
 	Epoch() uint64
+	ListUncertainTimes(tenant chain.TenantID) []clock.UncertainRange
 	HoldPacks(tenant chain.TenantID, isHeld bool)
 	SetCompacted(tenant chain.TenantID, txid chain.Txid, skipped ...chain.Range)
 }

@@ -23,9 +23,7 @@ import (
 	"bilberry.dev/bilberry/internal/backup/resources"
 	"bilberry.dev/bilberry/internal/backup/scheduler"
 	"bilberry.dev/bilberry/internal/base/chain"
-	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/contextutil"
-	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/task"
 )
 
@@ -63,7 +61,7 @@ func NewService(options Options) *Service {
 		resources: &resources.Node{
 			Store: options.Store, DataStore: budget.LimitStore(options.Store), Budget: budget, FS: options.FS,
 			Clock: options.Clock, FindCutoff: options.FindCutoff, PieceStore: cmp.Or(options.PieceStore, options.Store),
-			FindLifetimeCutoff: options.FindLifetimeCutoff,
+			FindLifetimeCutoff: options.FindLifetimeCutoff, ListStreamRanges: options.Stream.ListUncertainTimes,
 		},
 		pool: scheduler.NewPool(options.Workers), compaction: options.buildCompactionSettings(), schedule: options.buildSchedule(),
 		tenants: map[chain.TenantID]*Tenant{}, indexLost: contextutil.NewSignal(),
@@ -91,26 +89,6 @@ func (s *Service) Run(ctx context.Context) error {
 		closing.Go(tenant.Close)
 	}
 	closing.Wait()
-	return nil
-}
-
-// NotifyTimeRecordStored is the time recorder's OnStored callback. It returns only an error that a repetition can end.
-func (s *Service) NotifyTimeRecordStored(ctx context.Context, id chain.TenantID, ranges []clock.UncertainRange) error {
-	s.mutex.Lock()
-	tenant := s.tenants[id]
-	s.mutex.Unlock()
-	if tenant == nil {
-		return nil
-	}
-	taskCtx, end, ok := tenant.tasks.Begin(ctx)
-	if !ok {
-		return nil
-	}
-	defer end()
-	if err := tenant.verifier.Healer.CopyRanges(taskCtx, ranges); failure.CodeOf(err) == failure.Unavailable {
-		return err
-	}
-	tenant.planner.Request(jobCopyTimeRecord)
 	return nil
 }
 

@@ -144,16 +144,14 @@ func (g *generator) writeUncompactedHistory() {
 	g.tenants["deleted"].Deleted = true
 }
 
-// writeTimeRecords gives one tenant a record and its copy in the manifest, and another only a fallback.
+// writeTimeRecords gives one tenant a record and its copy in the manifest, and another only a record.
 func (g *generator) writeTimeRecords() {
 	g.recordUncertainCommit("levels")
 	g.requireSuccess(g.admin.VerifyTenant(g.t.Context(), "levels"))
-	refusal := emulator.Rule{Fault: emulator.FaultUnavailable, Method: "PUT", KeyContains: "time-records/"}
-	require.NoError(g.t, g.Emulator.SetFaults(g.t.Context(), 1, refusal))
 	g.recordUncertainCommit("archived")
 }
 
-// recordUncertainCommit acts as a recovery which finds that the time of the last commit may be 1 ns ahead.
+// recordUncertainCommit acts as a recovery before format 5 which finds that the time of the last commit may be 1 ns ahead.
 func (g *generator) recordUncertainCommit(name string) {
 	ctx, cancel := context.WithCancel(g.t.Context())
 	defer cancel()
@@ -161,10 +159,8 @@ func (g *generator) recordUncertainCommit(name string) {
 	id, err := catalog.ResolveName(ctx, store, name)
 	require.NoError(g.t, err)
 	commitTime := chain.TimeOf(g.tenants[name].getLastState().Timestamp)
-	var recovered timerecord.RecoveredCommits
-	recovered.AddCommits(id, commitTime, commitTime)
-	recovered.AddErrorBound(commitTime, clock.ErrorBound{Ahead: time.Nanosecond})
-	timerecord.NewRecorder(store, clock.NewBounded(nil)).StoreRecovered(ctx, recovered)
+	late := clock.UncertainRange{First: commitTime, Last: commitTime, Offset: -time.Nanosecond, Until: commitTime}
+	require.NoError(g.t, timerecord.AddRanges(ctx, store, id, []clock.UncertainRange{late}))
 	g.tenants[name].UncertainTime = commitTime - 1
 }
 

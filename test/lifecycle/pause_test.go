@@ -7,13 +7,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/config"
+	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/server/client"
-	"bilberry.dev/bilberry/internal/store/timerecord"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 	"bilberry.dev/bilberry/internal/tools/simulation/network"
@@ -76,7 +77,6 @@ func TestPauseDuringAnOutageIsUncertainAsSoonAsItsCommitsArePublished(t *testing
 func TestPacksOfAnOutageCloseNoTimeOfAPauseBeforeItsRange(t *testing.T) {
 	runTimeline(t, 3, func(l *timeline) {
 		l.commitRows(1)
-		l.refuseUploads("time-records/")
 		unblock := l.owner.BlockStore()
 		l.pauseMachines(20 * time.Second)
 		l.commitWithoutSync()
@@ -84,15 +84,22 @@ func TestPacksOfAnOutageCloseNoTimeOfAPauseBeforeItsRange(t *testing.T) {
 		time.Sleep(2 * sampleDistance)
 		l.commitWithoutSync()
 		time.Sleep(time.Second)
+		// Every state of the store from here on either refuses the point as uncertain or does not have it yet.
+		l.hook.Store(new(storeHook(func(_ *cluster.Machine, method, _ string) {
+			if method == "PUT" {
+				_, err := l.restorePoint(point)
+				assert.Contains(l.t, []failure.Code{failure.NotBackedUp, failure.TimestampUncertain}, failure.CodeOf(err), err)
+			}
+		})))
 		unblock()
 		time.Sleep(10 * time.Second)
+		l.hook.Store(nil)
 		_, err := l.restorePoint(point)
-		l.requireCode(failure.NotBackedUp, err)
-		l.refuseUploads()
+		l.requireCode(failure.TimestampUncertain, err)
 	})
 }
 
-func TestFirstPackAfterAPauseFollowsItsRange(t *testing.T) {
+func TestFirstPackAfterAPauseHasItsRange(t *testing.T) {
 	runTimeline(t, 3, func(l *timeline) {
 		l.commitRows(1)
 		rangeCounts := make(chan int, 1)
@@ -101,8 +108,9 @@ func TestFirstPackAfterAPauseFollowsItsRange(t *testing.T) {
 				return
 			}
 			if stored, err := l.restorePoint(chain.Point{}); err == nil && stored.Position.Txid > l.samples[0].txid {
-				ranges, _ := timerecord.ReadRanges(l.ctx, l.CloneStore(), l.id)
-				rangeCounts <- len(ranges)
+				owner := l.readManifest().Owner
+				tail, _ := stream.ReadTail(l.ctx, l.CloneStore(), owner.Stream, l.id, owner.Epoch)
+				rangeCounts <- len(tail.UncertainTimes)
 			}
 		})))
 		l.pauseMachines(20 * time.Second)
@@ -110,7 +118,7 @@ func TestFirstPackAfterAPauseFollowsItsRange(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		l.hook.Store(nil)
 		require.Len(l.t, rangeCounts, 1, "the commit is published")
-		require.NotZero(l.t, <-rangeCounts, "the record when the store first had the commit")
+		require.NotZero(l.t, <-rangeCounts, "the ranges when the store first had the commit")
 	})
 }
 

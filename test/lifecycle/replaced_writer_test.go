@@ -12,6 +12,7 @@ import (
 	"bilberry.dev/bilberry/internal/backup/resources"
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/log/stream"
@@ -34,7 +35,8 @@ func (f *fixture) cloneCommitter() *commit.Committer {
 	require.NoError(f.t, err)
 	index, err := stream.ReadIndex(f.ctx, store, current.Manifest.Owner.Stream)
 	require.NoError(f.t, err)
-	tenant := &resources.Tenant{Node: &resources.Node{Store: store}, ID: f.id, Name: name}
+	listNoRanges := func(chain.TenantID) []clock.UncertainRange { return nil }
+	tenant := &resources.Tenant{Node: &resources.Node{Store: store, ListStreamRanges: listNoRanges}, ID: f.id, Name: name}
 	return commit.New(tenant, current, index.Epoch, nopObserver{})
 }
 

@@ -10,6 +10,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/config"
+	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 )
@@ -74,7 +75,7 @@ func TestCommitAfterAPauseOfTheWallClocksStaysUncertainAfterACrash(t *testing.T)
 		"before the store answers": func(l *timeline) { l.commitBeforeCrash(func() { l.pauseMachines(pause) }) },
 		"after the upload of its pack": func(l *timeline) {
 			l.commitRows(3)
-			outage := emulator.Rule{Fault: emulator.FaultTimeout, DelayMilliseconds: 20_000, KeyContains: "time-records/"}
+			outage := emulator.Rule{Fault: emulator.FaultTimeout, DelayMilliseconds: 20_000, KeyContains: catalog.ManifestKey(l.id)}
 			require.NoError(l.t, l.Store.SetFaults(1, outage))
 			l.pauseMachines(pause)
 			l.commitWithoutSync()

@@ -3,6 +3,7 @@ package lifecycle_test
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -14,7 +15,6 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/vfs/memfs"
 	"bilberry.dev/bilberry/internal/server/client"
-	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 )
 
@@ -147,11 +147,7 @@ func TestUnshippedTransactionDoesNotKeepTheLogOfOtherTenants(t *testing.T) {
 			f.requireSuccess(f.admin.ExecuteSQL(f.ctx, neighbor, sql))
 			time.Sleep(6 * time.Second)
 		}
-		var violation error
-		if growthBytes := f.owner.Disk.UsedBytes() - initialBytes; growthBytes > options.Settings.MaxLogBytes+160<<20 {
-			violation = fmt.Errorf("the data directory grew by %d bytes", growthBytes)
-		}
-		knownbug.ExpectFailure(f.t, "n2007", "the data directory grew", violation)
+		require.LessOrEqual(f.t, f.owner.Disk.UsedBytes()-initialBytes, options.Settings.MaxLogBytes+160<<20, "growth of the data directory")
 	})
 }
 
@@ -160,10 +156,36 @@ func TestUnshippedTransactionDoesNotBlockTheFailoverOfOtherTenants(t *testing.T)
 		f.commitUnshippableTransaction()
 		f.takeDown(f.owner)
 		time.Sleep(time.Minute)
-		knownbug.ExpectFailure(f.t, "n2008", "no reachable owner", f.insertBytes(neighbor, 1))
+		require.NoError(f.t, f.insertBytes(neighbor, 1))
+		require.NoError(f.t, f.checkEveryTxid())
 		f.refuseUploads()
-		f.waitUntil(func() error { return f.insertBytes(neighbor, 1) })
 	})
+}
+
+func TestTransactionUnderTheStreamIsRewrittenAndThenDeleted(t *testing.T) {
+	for label, hasFailover := range map[string]bool{"by the writer": false, "by a seal": true} {
+		t.Run(label, func(t *testing.T) {
+			runScenario(t, func(f *fixture) {
+				f.commitUnshippableTransaction()
+				prefix := f.readManifest().Owner.Stream.KeyPrefix() + "segments/"
+				hasStreamSegment := func() bool {
+					return slices.ContainsFunc(f.CloneStore().Keys(), func(key string) bool { return strings.HasPrefix(key, prefix) })
+				}
+				if hasFailover {
+					f.takeDown(f.owner)
+				}
+				time.Sleep(time.Minute)
+				require.True(f.t, hasStreamSegment())
+				f.refuseUploads()
+				time.Sleep(3 * time.Hour)
+				require.False(f.t, hasStreamSegment())
+				require.NoError(f.t, f.checkEveryTxid())
+				report, err := f.admin.VerifyTenant(f.ctx, name)
+				require.NoError(f.t, err)
+				require.Empty(f.t, report.Damaged)
+			})
+		})
+	}
 }
 
 func TestForksOfAnOwnerTokenLeaveDescriptorsForOtherTenants(t *testing.T) {

@@ -1,61 +1,36 @@
 package lifecycle_test
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/register"
 	"bilberry.dev/bilberry/internal/store/timerecord"
-	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 )
 
-func TestDestroyedTimeRecordStillRefusesItsTimestamps(t *testing.T) {
-	for label, actions := range map[string][2]string{
-		"truncated and lost": {emulator.DamageTruncate, emulator.DamageDelete},
-		"both lost":          {emulator.DamageDelete, emulator.DamageDelete},
-		"both truncated":     {emulator.DamageTruncate, emulator.DamageTruncate},
-	} {
-		t.Run(label, func(t *testing.T) {
-			runTimeline(t, 1, func(l *timeline) {
-				l.commitRows(1)
-				l.pauseMachines(20 * time.Second)
-				l.commitRows(1)
-				l.setClockErrors(0, 0)
-				time.Sleep(time.Minute)
-				inexactCount := l.countInexactSamples()
-				require.NotZero(l.t, inexactCount)
-				for index, key := range register.CopyKeys(timerecord.GetKey(l.id)) {
-					l.damageObjects(actions[index], key)
-				}
-				require.Equal(l.t, inexactCount, l.countInexactSamples())
-
-				report, err := l.admin.VerifyTenant(l.ctx, name)
-				require.NoError(l.t, err)
-				require.Contains(l.t, fmt.Sprint(report.Damaged), timerecord.GetKey(l.id))
-				l.damageObjects(emulator.DamageDelete, timerecord.GetWitnessKey(l.id))
-				require.Equal(l.t, inexactCount, l.countInexactSamples(), "the register is rewritten")
-			})
-		})
+// requireNoTimeRecord checks that the ranges have no copy whose loss could be silent.
+func (l *timeline) requireNoTimeRecord() {
+	l.t.Helper()
+	for _, key := range l.CloneStore().Keys() {
+		require.False(l.t, strings.HasPrefix(key, "time-"), key)
 	}
 }
 
-func (l *timeline) deleteTimeRecord() {
-	keys := register.CopyKeys(timerecord.GetKey(l.id))
-	l.damageObjects(emulator.DamageDelete, keys[0], keys[1], timerecord.GetWitnessKey(l.id))
-}
-
-func TestLossOfATimeRecordAndItsWitnessSelectsNoOtherCommit(t *testing.T) {
+func TestRangesReachTheManifestWithoutATimeRecord(t *testing.T) {
 	for label, commitAfterPause := range map[string]func(*timeline){
 		"written by the owner": func(l *timeline) {
 			l.commitRows(3)
@@ -75,69 +50,86 @@ func TestLossOfATimeRecordAndItsWitnessSelectsNoOtherCommit(t *testing.T) {
 				commitAfterPause(l)
 				l.setClockErrors(0, 0)
 				time.Sleep(time.Minute)
-				inexactCount := l.countInexactSamples()
-				l.deleteTimeRecord()
+				l.requireNoTimeRecord()
+				require.NotEmpty(l.t, l.readManifest().UncertainTimes)
+				index, err := stream.ReadIndex(l.ctx, l.CloneStore(), l.readManifest().Owner.Stream)
+				require.NoError(l.t, err)
+				require.Empty(l.t, index.Times.Tenants)
 				require.False(l.t, l.checkSample(l.samples[3]), "a timestamp in the pause")
-				require.Equal(l.t, inexactCount, l.countInexactSamples())
-
-				report, err := l.admin.VerifyTenant(l.ctx, name)
-				require.NoError(l.t, err)
-				require.Contains(l.t, fmt.Sprint(report.Damaged), timerecord.GetKey(l.id))
-				ranges, err := timerecord.ReadRanges(l.ctx, l.CloneStore(), l.id)
-				require.NoError(l.t, err)
-				require.NotEmpty(l.t, ranges, "the record is rewritten")
+				require.Equal(l.t, 1, l.countInexactSamples())
 			})
 		})
 	}
 }
 
-func TestLossOfATimeRecordBeforeItsCopyInTheManifestSelectsNoOtherCommit(t *testing.T) {
-	runTimeline(t, 1, func(l *timeline) {
-		l.commitRows(1)
-		l.refuseUploads("manifest")
-		l.pauseMachines(20 * time.Second)
-		l.commitWithoutSync()
-		time.Sleep(time.Minute)
-		l.deleteObjectsIn(timerecord.GetKey(l.id))
-		l.deleteObjectsIn(timerecord.GetWitnessKey(l.id))
-		inPause := chain.AtTime(l.samples[1].trueTime)
-		_, err := l.restorePoint(inPause)
-		l.requireCode(failure.NotBackedUp, err)
-
-		l.refuseUploads()
-		l.requireSuccess(l.admin.SyncTenant(l.ctx, name))
-		_, err = l.restorePoint(inPause)
-		l.requireCode(failure.TimestampUncertain, err)
-	})
-}
-
-func TestSealFollowsTheCopyOfItsRangesInTheManifest(t *testing.T) {
-	runTimeline(t, 1, func(l *timeline) {
-		l.commitWithUnwritableKeys(timerecord.GetKey(l.id))
-		var hasCopyAtSeal atomic.Bool
-		l.restartAllNodes(func() {
-			l.refuseUploads()
-			checkManifest := sync.OnceFunc(func() { hasCopyAtSeal.Store(len(l.readManifest().UncertainTimes) > 0) })
-			l.hook.Store(new(storeHook(func(_ *cluster.Machine, method, key string) {
-				if method == "PUT" && strings.Contains(key, "/packs/") {
-					checkManifest()
-				}
-			})))
+func TestRangeOnlyInATimeRecordOfFormat4ReachesTheManifest(t *testing.T) {
+	for label, trigger := range map[string]func(*timeline){
+		"at a load":   func(l *timeline) { l.restartAllNodes(func() {}) },
+		"in an audit": func(l *timeline) { l.requireSuccess(l.admin.VerifyTenant(l.ctx, name)) },
+	} {
+		t.Run(label, func(t *testing.T) {
+			runTimeline(t, 1, func(l *timeline) {
+				l.commitRows(2)
+				store, err := l.OpenStore(l.ctx)
+				require.NoError(l.t, err)
+				early := clock.UncertainRange{First: l.samples[0].trueTime, Last: l.samples[1].trueTime, Offset: time.Minute}
+				require.NoError(l.t, timerecord.AddRanges(l.ctx, store, l.id, []clock.UncertainRange{early}))
+				require.Equal(l.t, 1, l.countInexactSamples())
+				trigger(l)
+				l.waitUntil(func() error {
+					if !early.IsCoveredBy(l.readManifest().UncertainTimes) {
+						return errors.New("the manifest lacks the range")
+					}
+					return nil
+				})
+				l.deleteRegister(timerecord.GetKey(l.id))
+				require.Equal(l.t, 1, l.countInexactSamples())
+			})
 		})
-		require.True(l.t, hasCopyAtSeal.Load())
+	}
+}
+
+func TestClaimCopiesTheRangesInItsOwnSwap(t *testing.T) {
+	runTimeline(t, 3, func(l *timeline) {
+		l.commitWithUnwritableKeys(catalog.ManifestKey(l.id))
+		former := l.owner
+		l.takeDown(former)
+		require.Empty(l.t, l.readManifest().UncertainTimes)
+		swaps := make(chan *manifest.Manifest, 1)
+		l.runAfterPut(register.CopyKeys(catalog.ManifestKey(l.id))[1], func(*cluster.Machine) { swaps <- l.readManifest() })
+		l.refuseUploads()
+		firstSwap := <-swaps
+		require.NotEqual(l.t, former.ID, firstSwap.Owner.Stream.Node)
+		require.NotEmpty(l.t, firstSwap.UncertainTimes)
+		l.waitForFailover(former)
 	})
 }
 
-func TestLossOfATimeRecordThatASealerCouldNotCopySelectsNoOtherCommit(t *testing.T) {
+func TestFormerOwnerSendsALaterRangeToTheManifest(t *testing.T) {
+	runTimeline(t, 3, func(l *timeline) {
+		l.createNeighbor(neighbor, l.owner)
+		l.commitRows(1)
+		l.pauseMachines(20 * time.Second)
+		l.commitRows(1)
+		l.moveTenant(l.Machines[(slices.Index(l.Machines, l.owner)+1)%len(l.Machines)])
+		require.True(l.t, slices.ContainsFunc(l.readManifest().UncertainTimes, clock.UncertainRange.IsProvisional))
+		l.setClockErrors(0, 0)
+		time.Sleep(2 * time.Minute)
+		ranges := l.readManifest().UncertainTimes
+		require.False(l.t, slices.ContainsFunc(ranges, clock.UncertainRange.IsProvisional), "%+v", ranges)
+		require.False(l.t, l.checkSample(l.samples[1]), "a timestamp in the pause")
+	})
+}
+
+func TestUnwritableManifestDuringARecoverySelectsNoOtherCommit(t *testing.T) {
 	runTimeline(t, 1, func(l *timeline) {
 		l.commitWithUnwritableKeys(catalog.ManifestKey(l.id))
 		inPause := timeSample{chain.Now(), l.samples[1].txid}
 		l.restartAllNodes(func() {})
 		time.Sleep(time.Minute)
-		require.NoError(l.t, l.findWrongAnswer(inPause))
-		l.deleteObjectsIn(timerecord.GetKey(l.id))
-		l.deleteObjectsIn(timerecord.GetWitnessKey(l.id))
-		knownbug.ExpectFailure(l.t, "e609", `selects txid \d+, expected`, l.findWrongAnswer(inPause))
+		l.requireNoTimeRecord()
+		require.Empty(l.t, l.readManifest().UncertainTimes)
+		require.False(l.t, l.checkSample(inPause))
 		l.refuseUploads()
 	})
 }
@@ -199,35 +191,84 @@ func (l *timeline) findWrongAnswer(sample timeSample) error {
 	return nil
 }
 
-func TestClockErrorThatNoRemainingClockShowsSelectsNoOtherCommit(t *testing.T) {
-	for label, scenario := range map[string]func(*timeline) timeSample{
-		"pause and crash before the store answers": func(l *timeline) timeSample {
-			l.commitRows(1)
-			require.NoError(l.t, l.Store.SetFaults(1, emulator.Rule{Fault: emulator.FaultTimeout, DelayMilliseconds: 20_000}))
-			time.Sleep(time.Second)
-			l.pauseMachines(20 * time.Second)
-			l.commitWithoutSync()
-			l.restartAllNodes(func() {
-				l.endStoreFaults()
-				l.setClockErrors(0, 0)
-			})
-			return l.samples[1]
-		},
-		"every clock steps back while the node is down": func(l *timeline) timeSample {
-			l.restartAllNodes(func() {
-				time.Sleep(time.Minute)
-				l.setClockErrors(-20*time.Second, -20*time.Second)
-			})
-			l.commitRows(2)
-			return l.samples[0]
-		},
+func TestPauseAndCrashBeforeTheStoreAnswersSelectNoOtherCommit(t *testing.T) {
+	for label, testCase := range map[string]struct {
+		nodeCount int
+		crash     func(l *timeline, endFaults func())
+	}{
+		"single node":   {1, (*timeline).restartAllNodes},
+		"whole cluster": {3, (*timeline).restartAllNodes},
+		"the paused replicas survive": {3, func(l *timeline, endFaults func()) {
+			former := l.owner
+			l.takeDown(former)
+			endFaults()
+			l.waitForFailover(former)
+		}},
 	} {
 		t.Run(label, func(t *testing.T) {
-			runTimeline(t, 1, func(l *timeline) {
-				sample := scenario(l)
+			runTimeline(t, testCase.nodeCount, func(l *timeline) {
+				l.commitRows(1)
+				require.NoError(l.t, l.Store.SetFaults(1, emulator.Rule{Fault: emulator.FaultTimeout, DelayMilliseconds: 20_000}))
+				time.Sleep(time.Second)
+				l.pauseMachines(20 * time.Second)
+				l.commitWithoutSync()
+				testCase.crash(l, func() {
+					l.endStoreFaults()
+					l.setClockErrors(0, 0)
+				})
 				time.Sleep(time.Minute)
-				knownbug.ExpectFailure(l.t, "j9", `selects txid \d+, expected`, l.findWrongAnswer(sample))
+				l.commitRows(1)
+				require.False(l.t, l.checkSample(l.samples[1]), "a timestamp in the pause")
+				require.Equal(l.t, 1, l.countInexactSamples())
 			})
 		})
 	}
+}
+
+func TestCrashThatAReplicaSurvivesLeavesTheDowntimeExact(t *testing.T) {
+	for label, crash := range map[string]func(l *timeline, others []*cluster.Machine) (bringBack func()){
+		"owner": func(l *timeline, _ []*cluster.Machine) func() { return l.takeDown(l.owner) },
+		"owner and one replica": func(l *timeline, others []*cluster.Machine) func() {
+			bringOwnerBack, releaseReplica := l.takeDown(l.owner), others[0].KeepDown()
+			others[0].Kill()
+			return func() {
+				releaseReplica()
+				bringOwnerBack()
+			}
+		},
+	} {
+		t.Run(label, func(t *testing.T) {
+			runTimeline(t, 3, func(l *timeline) {
+				l.commitRows(1)
+				l.refuseUploads("/packs/")
+				l.commitWithoutSync()
+				txid := l.waitForStatus().CommitTxid
+				time.Sleep(time.Second)
+				bringBack := crash(l, slices.DeleteFunc(slices.Clone(l.Machines), func(other *cluster.Machine) bool { return other == l.owner }))
+				time.Sleep(sampleDistance)
+				inDowntime := timeSample{chain.Now(), txid}
+				time.Sleep(sampleDistance)
+				l.refuseUploads()
+				bringBack()
+				time.Sleep(time.Minute)
+				require.True(l.t, l.checkSample(inDowntime))
+				require.Empty(l.t, l.readManifest().UncertainTimes)
+			})
+		})
+	}
+}
+
+// Assumption A2: with every clock wrong by the same amount, a timestamp selects by the store's clock.
+func TestTimestampsFollowTheStoreClockIfEveryClockIsEquallyWrong(t *testing.T) {
+	const clockError = -20 * time.Second
+	runTimeline(t, 1, func(l *timeline) {
+		l.restartAllNodes(func() {
+			time.Sleep(time.Minute)
+			l.setClockErrors(clockError, clockError)
+		})
+		l.commitRows(2)
+		for _, sample := range l.samples {
+			require.True(l.t, l.checkSample(timeSample{sample.trueTime.Add(clockError), sample.txid}))
+		}
+	})
 }

@@ -13,7 +13,6 @@ import (
 	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/config"
-	"bilberry.dev/bilberry/internal/store/timerecord"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 )
 
@@ -213,8 +212,7 @@ func TestFaultThatOtherClocksRefuteLeavesEveryTimestampExact(t *testing.T) {
 				l.restartAllNodes(func() {})
 				l.commitRows(2)
 				require.Zero(l.t, l.countInexactSamples())
-				ranges, err := timerecord.ReadRanges(l.ctx, l.CloneStore(), l.id)
-				require.NoError(l.t, err)
+				ranges := l.readManifest().UncertainTimes
 				if errors.store > clock.Resolution {
 					// Until the store's clock returned, every node may have been paused.
 					ranges = slices.DeleteFunc(ranges, func(r clock.UncertainRange) bool { return r.Until == r.First })

@@ -10,7 +10,6 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/store/catalog"
-	"bilberry.dev/bilberry/internal/store/timerecord"
 	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 )
 
@@ -66,14 +65,14 @@ func TestRollbackOfManifestAndWitnessDropsNoPin(t *testing.T) {
 	})
 }
 
-func TestSealerWritesNoRolledBackManifest(t *testing.T) {
+func TestRangesAreNotWrittenToARolledBackManifest(t *testing.T) {
 	runTimeline(t, 3, func(l *timeline) {
 		l.commitRows(1)
 		l.requireSuccess(l.admin.CompactTenant(l.ctx, name))
 		time.Sleep(time.Minute) // No job then writes a revision before the revocation.
 		rollBack := l.saveManifestAndWitness()
 		l.revokeAllTokens()
-		l.refuseUploads(timerecord.GetKey(l.id)) // Packs omit the next commit, so the seal has it.
+		l.refuseUploads(catalog.ManifestKey(l.id)) // The stream keeps the range of the next commit.
 		l.pauseMachines(20 * time.Second)
 		l.commitWithoutSync()
 		time.Sleep(5 * time.Second)

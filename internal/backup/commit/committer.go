@@ -173,6 +173,8 @@ func (c *Committer) prepareChange(change func(*manifest.Manifest) error) (*manif
 	if err := change(next); err != nil {
 		return nil, err
 	}
+	// A range is published no later than its commits, so a manifest never has a commit or a later owner without it.
+	next.AddUncertainTimes(c.tenant.ListStreamRanges(c.tenant.ID))
 	encoded, err := manifest.Encode(next)
 	if err != nil || (bytes.Equal(encoded, current.Data) && !c.needsFence()) {
 		return nil, err

@@ -6,6 +6,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/format/segment"
 	"bilberry.dev/bilberry/internal/log/stream"
 )
@@ -20,7 +21,7 @@ const (
 type Batch struct {
 	After, Through chain.Txid
 	Pieces         []stream.Piece
-	// Bulk, if not nil, is a level-0 segment with exactly those transactions.
+	// Bulk, if not nil, is a level-0 segment under the tenant's prefix with exactly those transactions.
 	Bulk *segment.Ref
 }
 
@@ -48,7 +49,7 @@ func PlanBatch(m *manifest.Manifest, pieces []stream.Piece, through chain.Txid) 
 		byteCount += piece.Length
 		if piece.Segment != nil {
 			batch.Through = min(batch.Through, piece.LastTxid)
-			if piece.FirstTxid == batch.After+1 && piece.LastTxid == batch.Through {
+			if piece.FirstTxid == batch.After+1 && piece.LastTxid == batch.Through && !pack.IsStreamSegment(piece.Segment) {
 				batch.Bulk = piece.Segment
 			}
 			break

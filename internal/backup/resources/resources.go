@@ -27,6 +27,8 @@ type Node struct {
 	PieceStore objectstore.Store
 	Budget     *scheduler.Budget
 	Clock      clock.Clock
+	// ListStreamRanges returns the uncertain ranges that the node's stream has published, and a tenant's manifest may lack.
+	ListStreamRanges func(chain.TenantID) []clock.UncertainRange
 	// FindCutoff decides what has expired, and FindLifetimeCutoff which forks are deleted.
 	FindCutoff, FindLifetimeCutoff clock.CutoffFinder
 	FS                             vfs.FS

@@ -129,7 +129,7 @@ func (r *Reader) runWithReload(ctx context.Context, damage *damageSet, attempt f
 			return reloadErr
 		case newer != nil:
 			next := newView(r.store, newer, nil)
-			next.clocks, next.cache = current.clocks, current.cache
+			next.clocks, next.cache, next.unpublishedRanges = current.clocks, current.cache, current.unpublishedRanges
 			r.view.CompareAndSwap(current, next)
 		case !isNewDamage:
 			return current.attributeMissingObject(ctx, err)

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/block"
 	"bilberry.dev/bilberry/internal/format/manifest"
@@ -37,6 +38,9 @@ type tail struct {
 	loss *pack.Loss
 	// isSealed is set if the stream has ended without such a loss.
 	isSealed bool
+	// uncertainTimes, writerTimes and hasTimes are those of stream.Tail.
+	uncertainTimes, writerTimes []clock.UncertainRange
+	hasTimes                    bool
 }
 
 func (v *view) loadTail(ctx context.Context) (*tail, error) {
@@ -98,6 +102,9 @@ func (v *view) readTail(ctx context.Context) (*tail, error) {
 		unconfirmedErr: streamTail.Unconfirmed,
 		nextKey:        streamTail.NextKey,
 		loss:           findEvidentLoss(m, streamTail),
+		uncertainTimes: streamTail.UncertainTimes,
+		writerTimes:    streamTail.WriterTimes,
+		hasTimes:       streamTail.HasTimes,
 	}
 	if loaded.isSealed = streamTail.Seal != nil && FindPendingLoss(m, streamTail) == nil; loaded.isSealed && storeTime != 0 {
 		sealedTime, err := v.findSealedTime(ctx, streamTail.Seal, localTime, storeTime)

@@ -35,7 +35,7 @@ func mayFollow(recordedTime, limit chain.Time, ranges []clock.UncertainRange) bo
 // checkCertain returns failure.TimestampUncertain if a recorded clock fault allows another last commit
 // at or before limit than resolved.
 func (v *view) checkCertain(ctx context.Context, limit chain.Time, resolved chain.Position) error {
-	ranges, err := v.readRanges(ctx, v.manifest.Tenant, limit)
+	ranges, err := v.readRanges(ctx, limit)
 	if err != nil {
 		return err
 	}
@@ -57,7 +57,7 @@ func (v *view) refineExpiry(ctx context.Context, point chain.Point, err error) e
 		return err
 	}
 	limit := *point.Time
-	ranges, readErr := v.readRanges(ctx, m.Tenant, limit)
+	ranges, readErr := v.readRanges(ctx, limit)
 	if readErr != nil {
 		return readErr
 	}
@@ -73,34 +73,41 @@ func (v *view) refineExpiry(ctx context.Context, point chain.Point, err error) e
 	return found.newError(limit)
 }
 
-// readRanges returns the uncertain ranges that affect limit. A range is stored before the pack that
-// closes its times, so the record is read after the stream.
-func (v *view) readRanges(ctx context.Context, record chain.TenantID, limit chain.Time) ([]clock.UncertainRange, error) {
-	waitForCopy := parallel.Start(func() ([]clock.UncertainRange, error) { return v.readCopiedRanges(ctx, record) })
-	ranges, err := timerecord.ReadRanges(ctx, v.store, record)
-	copied, copyErr := waitForCopy()
-	if err = cmp.Or(err, copyErr); err != nil {
-		return nil, fmt.Errorf("read the uncertain commit times: %w", err)
-	}
-	return slices.DeleteFunc(timerecord.MergeCopies(copied, ranges), func(r clock.UncertainRange) bool { return !r.Affects(limit) }), nil
+// UseUnpublishedRanges adds uncertain ranges that the store may lack. It must precede every other call on r.
+func (r *Reader) UseUnpublishedRanges(ranges []clock.UncertainRange) {
+	r.view.Load().unpublishedRanges = ranges
 }
 
-// readCopiedRanges returns the manifest's copy of record. A sealer may have added
-// ranges to that alone since v's manifest was read, but not since an owner has loaded it.
-func (v *view) readCopiedRanges(ctx context.Context, record chain.TenantID) ([]clock.UncertainRange, error) {
-	if record != v.manifest.Tenant {
-		return nil, nil
+// readRanges returns the uncertain ranges that affect limit. The stream is read first, because
+// it drops a range only after the manifest has it, and a time record precedes its pack.
+func (v *view) readRanges(ctx context.Context, limit chain.Time) ([]clock.UncertainRange, error) {
+	loaded, err := v.loadTail(ctx)
+	if err != nil {
+		return nil, err
 	}
+	waitForManifest := parallel.Start(func() ([]clock.UncertainRange, error) { return v.readManifestRanges(ctx) })
+	recorded, err := timerecord.ReadRanges(ctx, v.store, v.manifest.Tenant)
+	inManifest, manifestErr := waitForManifest()
+	if err = cmp.Or(err, manifestErr); err != nil {
+		return nil, fmt.Errorf("read the uncertain commit times: %w", err)
+	}
+	ranges := timerecord.MergeRecorded(clock.MergeRanges(inManifest, loaded.uncertainTimes), recorded)
+	ranges = clock.MergeRanges(ranges, v.unpublishedRanges)
+	return slices.DeleteFunc(ranges, func(r clock.UncertainRange) bool { return !r.Affects(limit) }), nil
+}
+
+// readManifestRanges returns the ranges in a manifest that is not older than v's tail.
+func (v *view) readManifestRanges(ctx context.Context) ([]clock.UncertainRange, error) {
 	if v.ownerTail != nil {
 		return v.manifest.UncertainTimes, nil
 	}
-	stored, err := catalog.ReadManifest(ctx, v.store, record)
+	stored, err := catalog.ReadManifest(ctx, v.store, v.manifest.Tenant)
 	if failure.IsDamage(err) {
 		return v.manifest.UncertainTimes, nil
 	} else if err != nil {
 		return nil, err
 	}
-	return timerecord.MergeCopies(v.manifest.UncertainTimes, stored.Manifest.UncertainTimes), nil
+	return clock.MergeRanges(v.manifest.UncertainTimes, stored.Manifest.UncertainTimes), nil
 }
 
 // findCandidates widens resolved, the answer by commit time, by every commit that ranges can move across limit.
@@ -142,12 +149,16 @@ func (v *view) hasUnpublishedCandidate(
 	if err != nil || last.Txid != loaded.head.Txid {
 		return false, err
 	}
-	isAfterClosedTime := func(late clock.UncertainRange) bool { return getLastPossibleTime(late, limit) > loaded.closedTime }
+	isAfterClosedTime := func(late clock.UncertainRange) bool {
+		return late.Affects(limit) && getLastPossibleTime(late, limit) > loaded.closedTime
+	}
 	if hasCandidate := slices.ContainsFunc(ranges, isAfterClosedTime); hasCandidate || loaded.isSealed {
 		return hasCandidate, nil
 	}
-	// The tenant's record gets a range of its owner only with the first commit in that range.
-	ranges, err = v.readRanges(ctx, timerecord.GetNodeRecordID(v.manifest.Owner.Stream.Node), limit)
+	// A tenant gets a range of its owner only with its first commit in that range.
+	if ranges = loaded.writerTimes; !loaded.hasTimes {
+		ranges, err = timerecord.ReadRanges(ctx, v.store, timerecord.GetNodeRecordID(v.manifest.Owner.Stream.Node))
+	}
 	return slices.ContainsFunc(ranges, isAfterClosedTime), err
 }
 

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/segment"
@@ -25,6 +26,8 @@ type view struct {
 	// source, if not nil, is a view of the source of a new fork.
 	source *view
 	clocks *Clocks
+	// unpublishedRanges has the uncertain ranges that only the owner knows.
+	unpublishedRanges []clock.UncertainRange
 	// cache serves the resolution of points.
 	cache *blockcache.Cache
 

@@ -101,7 +101,7 @@ func (e *Expirer) findCutoff(m *manifest.Manifest) (cutoff chain.Time, ok bool) 
 
 // readCertainCutoff moves cutoff before each commit whose recorded time may be too early.
 func (e *Expirer) readCertainCutoff(ctx context.Context, m *manifest.Manifest, cutoff chain.Time) (chain.Time, error) {
-	ranges, err := timerecord.ReadRanges(ctx, e.Tenant.Store, m.Tenant, m.UncertainTimes...)
+	ranges, err := e.Committer.ReadUncertainTimes(ctx)
 	if failure.IsDamage(err) {
 		return cutoff.Add(-e.GetPeriod(m)), nil // A damaged record doubles the retention, but must not stop it.
 	}
@@ -262,7 +262,7 @@ func (e *Expirer) mayExpireTenant(m *manifest.Manifest) bool {
 func (e *Expirer) ExpireTenant(ctx context.Context) error {
 	planned := e.Committer.Manifest()
 	period := e.GetPeriod(planned)
-	if isDue, err := e.deletionTimer.ConfirmElapsed(ctx, e.Tenant, planned, e.Tenant.FindCutoff, planned.DeletedAt, period); !isDue {
+	if isDue, err := e.deletionTimer.ConfirmElapsed(ctx, e.Committer.ReadUncertainTimes, e.Tenant.FindCutoff, planned.DeletedAt, period); !isDue {
 		return err
 	}
 	trial := planned.Clone()

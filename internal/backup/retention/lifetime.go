@@ -26,7 +26,7 @@ func (e *Expirer) ConfirmLifetimeEnded(ctx context.Context) (bool, error) {
 	if !ok {
 		return false, nil
 	}
-	hasEnded, err := e.lifetimeTimer.ConfirmElapsed(ctx, e.Tenant, m, e.Tenant.FindLifetimeCutoff, m.CreatedAt, lifetime)
+	hasEnded, err := e.lifetimeTimer.ConfirmElapsed(ctx, e.Committer.ReadUncertainTimes, e.Tenant.FindLifetimeCutoff, m.CreatedAt, lifetime)
 	// The fork may have become permanent during the read.
 	_, ok = getLifetime(e.Committer.Manifest())
 	return hasEnded && ok, err

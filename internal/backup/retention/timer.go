@@ -5,11 +5,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"bilberry.dev/bilberry/internal/backup/resources"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/failure"
-	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/timerecord"
 )
 
@@ -52,7 +50,7 @@ func (t *Timer) MeasureRemainder(findCutoff clock.CutoffFinder, recordedTime cha
 
 // ConfirmElapsed reports whether period has certainly passed since the event that has recordedTime.
 func (t *Timer) ConfirmElapsed(
-	ctx context.Context, tenant *resources.Tenant, m *manifest.Manifest,
+	ctx context.Context, readRanges func(context.Context) ([]clock.UncertainRange, error),
 	findCutoff clock.CutoffFinder, recordedTime chain.Time, period time.Duration,
 ) (bool, error) {
 	event := t.observeEvent(recordedTime)
@@ -61,7 +59,7 @@ func (t *Timer) ConfirmElapsed(
 	}
 	// A jump after the read has no range in its result.
 	cutoff := findCutoff(period)
-	ranges, err := timerecord.ReadRanges(ctx, tenant.Store, tenant.ID, m.UncertainTimes...)
+	ranges, err := readRanges(ctx)
 	switch {
 	case failure.IsDamage(err):
 		event.latestTime = recordedTime.Add(period) // As for history, a damaged record doubles the period.

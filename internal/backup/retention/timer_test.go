@@ -1,27 +1,27 @@
 package retention
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"bilberry.dev/bilberry/internal/backup/resources"
 	"bilberry.dev/bilberry/internal/base/chain"
-	"bilberry.dev/bilberry/internal/format/manifest"
-	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
+	"bilberry.dev/bilberry/internal/base/clock"
 )
 
 func TestMonotonicProofAllowsForASlew(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const period = time.Minute
 		var timer Timer
-		tenant, createdAt := &resources.Tenant{Node: &resources.Node{Store: memstore.New()}}, chain.Now()
+		createdAt := chain.Now()
+		readRanges := func(context.Context) ([]clock.UncertainRange, error) { return nil, nil }
 		findCutoff := func(period time.Duration) chain.Time { return chain.Now().Add(-time.Hour - period) }
 		requireElapsed := func(expected bool) {
 			require.Equal(t, expected, timer.MeasureRemainder(findCutoff, createdAt, period) <= 0)
-			hasElapsed, err := timer.ConfirmElapsed(t.Context(), tenant, &manifest.Manifest{}, findCutoff, createdAt, period)
+			hasElapsed, err := timer.ConfirmElapsed(t.Context(), readRanges, findCutoff, createdAt, period)
 			require.NoError(t, err)
 			require.Equal(t, expected, hasElapsed)
 		}

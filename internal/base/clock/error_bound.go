@@ -66,6 +66,13 @@ func (b *Bounded) WatchAnswers() (answeredAt time.Time, nextAnswer <-chan struct
 	return b.readings.answeredAt, b.answered.GetChannel()
 }
 
+// IsCheckedSince reports whether the answer to a request that was sent at or after startTime has shown a pause, or ruled one out.
+func (b *Bounded) IsCheckedSince(startTime time.Time) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return !b.readings.checkedAt.Before(startTime)
+}
+
 // HasUncheckedStep reports whether only an answer of the store can tell a suspension from a wrong clock.
 func (b *Bounded) HasUncheckedStep() bool {
 	b.mutex.Lock()

@@ -56,6 +56,7 @@ func (f *Failover) AdoptStreams(ctx context.Context, last chain.StreamID) {
 		}
 		go func() {
 			retryUntilDone(ctx, id, f.reassignTenants)
+			go retryUntilDone(ctx, id, f.forwardRanges)
 			retryUntilDone(ctx, id, f.collectPacks)
 		}()
 	}
@@ -93,6 +94,13 @@ func (f *Failover) reassignTenants(ctx context.Context, id chain.StreamID) error
 		})
 	}
 	return group.Wait()
+}
+
+func (f *Failover) forwardRanges(ctx context.Context, id chain.StreamID) error {
+	if err := stream.ForwardAbandonedRanges(ctx, f.Membership.store, id, f.Membership.ForwardRanges); !stream.IsIndexLost(err) {
+		return err
+	}
+	return nil
 }
 
 func (f *Failover) collectPacks(ctx context.Context, id chain.StreamID) error {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"bilberry.dev/bilberry/internal/backup/restore"
+	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
@@ -34,6 +35,8 @@ type claim struct {
 	reader   *restore.Reader
 	// owner is the ownership that the claim commits.
 	owner manifest.Ownership
+	// uncertainTimes has the ranges that the former stream holds for the manifest.
+	uncertainTimes []clock.UncertainRange
 	// wasDetached is set if the former owner stopped during a handoff, deletion or undeletion.
 	wasDetached bool
 }
@@ -56,7 +59,7 @@ func prepareClaim(ctx context.Context, local *localCopy, previous *catalog.Versi
 	}
 	tail := stream.FindTail(former.Stream, index, local.id, former.Epoch)
 	prepared := &claim{local: local, previous: previous, reader: restore.NewReader(packs, previous.Manifest, &tail)}
-	prepared.wasDetached = !index.Tenants[local.id].Attached
+	prepared.wasDetached, prepared.uncertainTimes = !index.Tenants[local.id].Attached, tail.UncertainTimes
 	owner := manifest.Ownership{Stream: local.host.Stream.ID(), Epoch: former.Epoch + 1, Start: previous.Manifest.Compacted}
 	if !previous.Manifest.IsExpired() {
 		if owner.Start, owner.ClosedTime, err = prepared.reader.Head(ctx); err != nil {
@@ -113,6 +116,7 @@ func (c *claim) commitClaim(ctx context.Context, hasDatabase bool) (*catalog.Ver
 	}
 	setOwner(next, owner)
 	next.PlacedUntil = 0
+	next.AddUncertainTimes(c.uncertainTimes)
 	claimed, err := c.local.host.swapAsOwner(ctx, c.previous, next)
 	if err == nil {
 		slog.Info("claimed a tenant",

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/peer"
@@ -32,6 +33,8 @@ type commitHandoffRequest struct {
 	PlacedUntil chain.Time
 	// Previous is the encoded copy of the manifest that the handoff replaces.
 	Previous []byte
+	// UncertainTimes has the ranges that the source's stream holds for the manifest.
+	UncertainTimes []clock.UncertainRange `json:",omitempty"`
 }
 
 type openCommittedRequest struct {
@@ -48,8 +51,9 @@ func (h *handoff) delegateHandoff(ctx context.Context, previous *catalog.Verifie
 		_, err := cluster.Call(ctx, tenant.host.Membership, h.node, confirmUnloadedMethod, request)
 		return err
 	})
-	_, err := cluster.Call(ctx, tenant.host.Membership, h.node, commitHandoffMethod,
-		commitHandoffRequest{request, tenant.host.computePlacedUntil(h.holdTime), previous.EncodeCopy()})
+	_, err := cluster.Call(ctx, tenant.host.Membership, h.node, commitHandoffMethod, commitHandoffRequest{
+		request, tenant.host.computePlacedUntil(h.holdTime), previous.EncodeCopy(), tenant.host.Stream.ListUncertainTimes(tenant.id),
+	})
 	return err
 }
 
@@ -58,6 +62,7 @@ func (h *handoff) delegateHandoff(ctx context.Context, previous *catalog.Verifie
 func (h *handoff) commitOverLostManifest(ctx context.Context, change *detachedChange) error {
 	shared, previous := h.tenant.host, h.tenant.getBackup().GetStoredManifest()
 	next := previous.Manifest.Clone()
+	next.AddUncertainTimes(shared.Stream.ListUncertainTimes(h.tenant.id))
 	err := change.change(next)
 	if err == nil {
 		err = shared.Leader.ConfirmOwnership(ctx)
@@ -130,6 +135,7 @@ func (m *Manager) commitHandoff(ctx context.Context, request commitHandoffReques
 		next := current.Manifest.Clone()
 		setOwner(next, request.Owner)
 		next.PlacedUntil = request.PlacedUntil
+		next.AddUncertainTimes(request.UncertainTimes)
 		_, err = m.host.swapAsOwner(ctx, current, next)
 	}
 	return struct{}{}, err

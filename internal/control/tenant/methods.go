@@ -30,6 +30,7 @@ const (
 func HandlePeers(server *peer.Server, getManager func() (*Manager, error)) {
 	handleMethod(server, getManager, cluster.ClaimMethod, (*Manager).claimTenant)
 	handleMethod(server, getManager, cluster.LocateMethod, (*Manager).locateTenant)
+	handleMethod(server, getManager, cluster.AddUncertainTimesMethod, (*Manager).addUncertainTimes)
 	handleMethod(server, getManager, resolveMethod, (*Manager).resolveForFork)
 	handleMethod(server, getManager, pinMethod, (*Manager).pinForFork)
 	handleMethod(server, getManager, reportObjectsMethod, (*Manager).handleDamageReport)

@@ -36,34 +36,23 @@ func (t *Tenant) resolvePoint(ctx context.Context, store objectstore.Store, poin
 			return chain.Position{}, err
 		}
 	}
+	var unpublishedRanges []clock.UncertainRange
 	if point.Time != nil {
-		if err := t.waitForUncertainRanges(ctx); err != nil {
+		var err error
+		if unpublishedRanges, err = t.publishUncertainTimes(ctx); err != nil {
 			return chain.Position{}, err
 		}
 	}
 	published, _, _ := t.host.Stream.Published(t.id)
 	reader := t.getBackup().NewReaderOf(store)
 	reader.UseCache(t.host.BlockCache)
+	reader.UseUnpublishedRanges(unpublishedRanges)
 	reader.AddPositions(t.log.ReadPositionsAround(point, published.Txid)...)
 	position, err := reader.Resolve(ctx, point)
 	if failure.IsDamage(err) {
 		t.reportReadDamage(err)
 	}
 	return position, restore.BoundCandidates(err, t.log.DurableTxid())
-}
-
-// waitForUncertainRanges stores the range of a pause that only the answer to the last pack's upload has shown.
-func (t *Tenant) waitForUncertainRanges(ctx context.Context) error {
-	observer := t.host.Log.TimeObserver
-	if observer == nil || !observer.NeedsFlush(t.id) {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, publicationTimeout)
-	defer cancel()
-	if observer.FlushRanges(ctx, t.id); ctx.Err() != nil {
-		return failure.Errorf(failure.NotBackedUp, "the uncertain commit times of tenant %q are not recorded: %w", t.name, ctx.Err())
-	}
-	return nil
 }
 
 func (t *Tenant) waitUntilPublished(ctx context.Context, point chain.Point) error {

@@ -65,7 +65,7 @@ type Manifest struct {
 	StrictQuotesAfter *chain.Txid `json:"strict_quotes_after,omitempty"`
 	// Horizon is the oldest retained point. Earlier times and txids have expired.
 	Horizon Horizon `json:"horizon,omitzero"`
-	// UncertainTimes is a copy of the time record, whose loss would otherwise read as a tenant without a clock fault.
+	// UncertainTimes has the retained ranges of uncertain commit times. The stream of Owner may have further ones.
 	UncertainTimes []clock.UncertainRange `json:"uncertain_times,omitempty"`
 	// Damaged lists the referenced objects that repair could not replace.
 	Damaged []Damage `json:"damaged,omitempty"`

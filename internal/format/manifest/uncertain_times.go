@@ -8,7 +8,7 @@ import (
 
 // LacksUncertainTimes reports whether one of ranges affects a retained point of m, and is not in m.UncertainTimes.
 func (m *Manifest) LacksUncertainTimes(ranges []clock.UncertainRange) bool {
-	return !m.IsExpired() && len(m.omitExpiredRanges(clock.OmitCovered(ranges, m.UncertainTimes))) > 0
+	return m.GetState() != Expired && len(m.omitExpiredRanges(clock.OmitCovered(ranges, m.UncertainTimes))) > 0
 }
 
 // AddUncertainTimes merges ranges into m.UncertainTimes if it lacks any, and then removes those that have expired.

@@ -47,6 +47,10 @@ func (x *Index) FindUnreferenced() map[ID]bool {
 			}
 		}
 	}
+	// Only a run records when a reference ended, so the last seal of an abandoned stream stands for its segments.
+	if x.State == StateAbandoned && len(x.Seals) > 0 && len(x.ListStreamSegments()) > 0 {
+		delete(unreferenced, x.Seals[len(x.Seals)-1])
+	}
 	return unreferenced
 }
 

@@ -41,6 +41,17 @@ func (r TenantRanges) Merge(later TenantRanges) TenantRanges {
 	return merged
 }
 
+// OmitCovered returns r without the ranges that stored covers, and modifies neither.
+func (r TenantRanges) OmitCovered(stored TenantRanges) TenantRanges {
+	remaining := TenantRanges{}
+	for id, ranges := range r {
+		if ranges = clock.OmitCovered(ranges, stored[id]); len(ranges) > 0 {
+			remaining[id] = ranges
+		}
+	}
+	return remaining
+}
+
 // GetTenants returns t.Tenants.
 func (t *Times) GetTenants() TenantRanges {
 	if t == nil {
@@ -57,20 +68,6 @@ func (t *Times) WithTenants(tenants TenantRanges) *Times {
 	}
 	changed.Tenants = tenants
 	return &changed
-}
-
-// WithoutStored returns t without the ranges that stored covers.
-func (t *Times) WithoutStored(stored TenantRanges) *Times {
-	if t == nil || len(stored) == 0 {
-		return t
-	}
-	remaining := TenantRanges{}
-	for id, ranges := range t.Tenants {
-		if ranges = clock.OmitCovered(ranges, stored[id]); len(ranges) > 0 {
-			remaining[id] = ranges
-		}
-	}
-	return t.WithTenants(remaining)
 }
 
 // applyPack returns t after a pack that has next.

@@ -38,6 +38,6 @@ func TestIndexKeepsTheRangesOfEveryPackUntilTheyAreStored(t *testing.T) {
 	index.Apply(&Pack{ID: ID{1, 2}, Times: &Times{Tenants: later}})
 	index.OpenEpoch(2, nil)
 	require.Equal(t, &Times{Tenants: newSampleTimes().Tenants.Merge(later)}, index.Times)
-	require.Equal(t, later, index.Times.WithoutStored(newSampleTimes().Tenants).Tenants)
+	require.Equal(t, later, index.Times.Tenants.OmitCovered(newSampleTimes().Tenants))
 	require.Equal(t, newSampleTimes(), earlier.Times)
 }

@@ -28,13 +28,12 @@ type Leader interface {
 }
 
 // TimeObserver learns how a Log's commit times relate to its clock.
-// Its methods must not call the Log, and only FlushRanges may block.
+// Its methods must not call the Log or block.
 type TimeObserver interface {
 	ObserveCommit(tenant chain.TenantID, commitTime, now chain.Time)
 	ObserveAttach(tenant chain.TenantID, headTime, now chain.Time)
 	BoundError() clock.ErrorBound
-	NeedsFlush(tenant chain.TenantID) bool
-	FlushRanges(ctx context.Context, tenants ...chain.TenantID)
+	ListUnstoredOf(tenant chain.TenantID) (ranges []clock.UncertainRange, isComplete bool)
 }
 
 // Log is the current epoch's log together with what earlier epochs retained.

@@ -102,6 +102,9 @@ func (l *Leader) sendNextAppend(ctx context.Context, node string) {
 		l.sentBytes.Add(uint64(len(message.Frames)))
 		l.updateMachine(func() { l.machine.RecordSent(message) })
 	}
+	if recorder := l.service.options.TimeRecorder; recorder != nil {
+		message.Time = recorder.GetComparableTime()
+	}
 	l.service.transport.sendMessages(message)
 	if errors.Is(err, logfile.ErrCorruptFrame) && ctx.Err() == nil {
 		// If the frame was acknowledged, the recovery waits for the member that has it.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/log/nodelog"
@@ -52,6 +53,7 @@ func (s *Service) SealFromOwnLog(ctx context.Context, id chain.StreamID, epoch, 
 	}
 	read := func(from, to uint64) nodelog.Entries { return nodelog.ReadEntries(readFrames, from, to) }
 	options := stream.SealOptions{Clock: s.options.Clock, TimeRecorder: s.options.TimeRecorder}
+	options.ClockEvidence.CheckedTime = math.MaxInt64 // This process has every range of the log.
 	return stream.Seal(ctx, s.options.Store, id, epoch, end, read, options)
 }
 

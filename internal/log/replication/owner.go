@@ -132,6 +132,9 @@ func (s *Service) answerAsOwner(request protocol.Message, reply sendFunc) {
 	case own.leader != nil:
 		own.leader.updateMachine(func() {
 			state := own.leader.machine.ReceiveStateRequest(request)
+			if request.Kind == protocol.KindFence && own.leader.started.Load() {
+				s.attachOwnerReport(&state)
+			}
 			state.Offset = own.leader.countRetainedBytes(state.Start)
 			reply(state)
 		})

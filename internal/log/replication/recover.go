@@ -122,9 +122,10 @@ func (s *Service) attemptRecovery(ctx context.Context, reader *tailReader, accep
 		ResumeOffset: recovery.ResumeOffset, Proofs: convertToProofs(recovery.ProvenOffsets),
 	}
 	checkAddresses := s.watchAddresses(ctx, record)
-	assessment, err := s.fenceCopies(ctx, record, reader.damage)
+	clocks := newClockSurvey(s.options.Clock)
+	assessment, err := s.fenceCopies(ctx, record, reader.damage, clocks)
 	if record.RemovedNodes = s.findRemovedNodes(ctx, assessment); len(record.RemovedNodes) > 0 {
-		assessment, err = s.fenceCopies(ctx, record, reader.damage)
+		assessment, err = s.fenceCopies(ctx, record, reader.damage, clocks)
 	}
 	if err == nil {
 		err = checkAddresses(assessment)
@@ -143,7 +144,7 @@ func (s *Service) attemptRecovery(ctx context.Context, reader *tailReader, accep
 		s.repairPiecesBeforeLoss(ctx, log, report.Copies)
 	}
 	sealOptions := stream.SealOptions{Clock: s.options.Clock, LacksQuorum: !report.HasQuorum}
-	sealOptions.TimeRecorder = s.options.TimeRecorder
+	sealOptions.TimeRecorder, sealOptions.ClockEvidence = s.options.TimeRecorder, clocks.getEvidence(record.Members)
 	sealOptions.RemovedNodes, sealOptions.Recovery = report.ListNodes(protocol.ConditionRemoved), recovery
 	read := reader.bindCopies(ctx, report.Copies)
 	err = stream.Seal(ctx, s.options.Store, log.Stream, log.Epoch, report.End, read, sealOptions)
@@ -210,23 +211,28 @@ func (s *Service) reportNoQuorum(report Report) error {
 }
 
 func (s *Service) fenceCopies(
-	ctx context.Context, record protocol.LogRecord, damage protocol.DamageOffsets,
+	ctx context.Context, record protocol.LogRecord, damage protocol.DamageOffsets, clocks *clockSurvey,
 ) (protocol.Assessment, error) {
 	request, replies := s.registerRequest()
 	defer s.replyHandlers.Delete(request)
 	ticker := s.newTicker()
 	defer ticker.Stop()
 	machine := protocol.NewRecovery(record, s.options.NodeID, request)
-	s.transport.sendMessages(machine.Tick()...)
+	sendFences := func(fences []protocol.Message) {
+		clocks.recordFences(fences)
+		s.transport.sendMessages(fences...)
+	}
+	sendFences(machine.Tick())
 	for {
 		if assessment, done := machine.Result(); done {
 			return assessment, nil
 		}
 		select {
 		case state := <-replies:
-			s.transport.sendMessages(machine.ReceiveState(damage.TruncateState(state))...)
+			clocks.addReply(state)
+			sendFences(machine.ReceiveState(damage.TruncateState(state)))
 		case <-ticker.C:
-			s.transport.sendMessages(machine.Tick()...)
+			sendFences(machine.Tick())
 		case <-ctx.Done():
 			return protocol.Assessment{}, ctx.Err()
 		}

@@ -41,6 +41,7 @@ type replica struct {
 	silentSince time.Time
 	// retainedOffset is the start of the frames whose pieces may be uncompacted.
 	retainedOffset uint64
+	ownerClock     clockReport
 }
 
 // openReplica requires s.mutex.
@@ -131,6 +132,7 @@ func (r *replica) answerRequest(request protocol.Message, reply sendFunc) {
 		}
 		r.replyRoutes[request.From] = reply
 		r.silentSince, r.retainedOffset = time.Now(), request.Start-min(request.Start, request.Synced)
+		r.ownerClock.observeAppend(request.Time, r.service.options.Clock.Now())
 		r.watcher.ReceiveAppend(request)
 		r.sendReplies(r.copy.ReceiveAppend(request))
 	case protocol.KindFence:
@@ -152,6 +154,8 @@ func (r *replica) sendReplies(replies []protocol.Message) {
 			protocol.FlagFull.When(r.service.isCopyFull(r.copy.GetRetainedBytes()))
 		if reply.Kind == protocol.KindStatus {
 			reply.Time = r.service.options.Clock.Now()
+		} else {
+			r.service.attachClockReport(&reply, r.ownerClock)
 		}
 		r.replyRoutes[reply.To](reply)
 	}

@@ -39,8 +39,6 @@ type batcher struct {
 	inlineBytes int
 	// dropOffsets has the first entry of each tenant that a seal with a loss has left out.
 	dropOffsets map[chain.TenantID]uint64
-	// heldTimes has the closed time of each tenant that packs omit.
-	heldTimes map[chain.TenantID]chain.Time
 }
 
 func newBatcher(index *pack.Index) *batcher {
@@ -169,40 +167,18 @@ func (b *batcher) abortTransaction(queue *tenantQueue) {
 	queue.closeLastItem()
 }
 
-// holdTenants makes packs omit exactly tenants. The closed time of each stays at the closedTime of its first hold.
-func (b *batcher) holdTenants(tenants []chain.TenantID, closedTime chain.Time) {
-	previous := b.heldTimes
-	b.heldTimes = map[chain.TenantID]chain.Time{}
-	for _, id := range tenants {
-		if queue := b.queues[id]; queue != nil && (queue.attached || len(queue.items) > 0) {
-			heldTime, wasHeld := previous[id]
-			if !wasHeld {
-				heldTime = closedTime
-			}
-			b.heldTimes[id], b.active[id] = heldTime, queue
-		}
-	}
-}
-
-func (b *batcher) canShipItem(queue *tenantQueue) bool {
-	_, isHeld := b.heldTimes[queue.id]
-	return !isHeld && len(queue.items) > 0 && queue.items[0].isReady()
-}
-
 // fillPack moves every ready item into directory, sets its exceptions, and returns the pack's body.
 func (b *batcher) fillPack(directory *pack.Pack) []byte {
 	body := pack.NewBody()
 	directory.Lagging = map[chain.TenantID]pack.Lag{}
 	for _, id := range pack.SortTenants(b.active) {
 		queue := b.active[id]
-		for b.canShipItem(queue) {
+		for queue.hasReadyItem() {
 			body = b.finishItem(queue, queue.items[0], body)
 			directory.Events = append(directory.Events, queue.items[0].event)
 			queue.items[0], queue.items = nil, queue.items[1:]
 		}
-		if closedTime, isHeld := b.heldTimes[id]; isHeld {
-			directory.Lagging[id] = queue.getHeldLag(directory.ScannedOffset, closedTime)
-		} else if lag, ok := queue.getLag(); ok {
+		if lag, ok := queue.getLag(); ok {
 			directory.Lagging[id] = lag
 		} else {
 			delete(b.active, id)
@@ -231,7 +207,7 @@ func (b *batcher) finishItem(queue *tenantQueue, ready *item, body []byte) []byt
 // hasReadyItem reports whether fillPack would produce an event.
 func (b *batcher) hasReadyItem() bool {
 	for _, queue := range b.active {
-		if b.canShipItem(queue) {
+		if queue.hasReadyItem() {
 			return true
 		}
 	}

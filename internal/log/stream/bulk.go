@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"bilberry.dev/bilberry/internal/base/chain"
-	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/progress"
 	"bilberry.dev/bilberry/internal/format/layer"
 	"bilberry.dev/bilberry/internal/format/segment"
@@ -38,8 +37,10 @@ type upload struct {
 	cancel context.CancelFunc
 	// result is nil until the segment is confirmed.
 	result atomic.Pointer[segment.Ref]
-	// hasYielded is set once the upload has given its slot to a waiting one. It must then be started again.
+	// hasYielded is set once a failing upload has ended, to free its slot or change its prefix. It must then be started again.
 	hasYielded atomic.Bool
+	// isUnderStream is set if the keys have the stream's prefix instead of the tenant's.
+	isUnderStream bool
 }
 
 // readRange yields the entries of [from, to), and fails if read returns any other range.
@@ -132,11 +133,10 @@ func uploadTransaction(
 
 // bulkUploader runs a writer's uploads beside its packs. Each reads the log by itself.
 type bulkUploader struct {
+	writer                *Writer
 	store                 objectstore.Store
 	log                   Log
 	group                 *errgroup.Group
-	finished              contextutil.Signal
-	onStep                func()
 	rangeLimit, openLimit *semaphore.Weighted
 	// hasWaiter is set while an upload waits for rangeLimit.
 	hasWaiter atomic.Bool
@@ -144,11 +144,9 @@ type bulkUploader struct {
 	restarted *upload
 }
 
-func newBulkUploader(
-	store objectstore.Store, log Log, group *errgroup.Group, finished contextutil.Signal, onStep func(),
-) *bulkUploader {
+func newBulkUploader(writer *Writer, log Log, group *errgroup.Group) *bulkUploader {
 	return &bulkUploader{
-		store: retryingStore{store}, log: log, group: group, finished: finished, onStep: onStep,
+		writer: writer, store: retryingStore{writer.store}, log: log, group: group,
 		rangeLimit: semaphore.NewWeighted(maxRangeUploads), openLimit: semaphore.NewWeighted(maxOpenUploads),
 	}
 }
@@ -167,7 +165,7 @@ func (u *bulkUploader) startUploads(ctx context.Context, queues map[chain.Tenant
 			}
 		} else if open := queue.open; open != nil && open.isBulk && open.upload == nil && u.openLimit.TryAcquire(1) {
 			open.upload = u.startUpload(ctx, u.openLimit, func(ctx context.Context) (*segment.Ref, error) {
-				return u.runUpload(ctx, tenant, followTransaction(ctx, u.log, tenant, open.offset), true)
+				return u.runUpload(ctx, tenant, followTransaction(ctx, u.log, tenant, open.offset), true, "")
 			})
 		}
 	}
@@ -186,9 +184,19 @@ func (u *bulkUploader) startRangeUploads(ctx context.Context, pieces []*item) bo
 		}
 		tenant, records := piece.event.Tenant, piece.readRecords(u.log.ReadEntries)
 		isOneTransaction := piece.event.FirstTxid == piece.event.Head.Txid
+		// The attempts alternate between the prefixes, since the store may refuse either.
+		isUnderStream := piece.upload != nil && !piece.upload.isUnderStream && u.writer.isInFormat5()
+		var keyPrefix string
+		if isUnderStream {
+			keyPrefix = u.writer.formatSegmentPrefix(u.writer.epoch, piece.from)
+		}
 		piece.upload = u.startUpload(ctx, u.rangeLimit, func(ctx context.Context) (*segment.Ref, error) {
-			return u.runUpload(ctx, tenant, records, isOneTransaction)
+			if isUnderStream {
+				defer u.writer.mayHaveSegments.Store(true)
+			}
+			return u.runUpload(ctx, tenant, records, isOneTransaction, keyPrefix)
 		})
+		piece.upload.isUnderStream = isUnderStream
 	}
 	return true
 }
@@ -197,8 +205,8 @@ func (u *bulkUploader) startRangeUploads(ctx context.Context, pieces []*item) bo
 func (u *bulkUploader) startUpload(
 	ctx context.Context, limit *semaphore.Weighted, run func(context.Context) (*segment.Ref, error),
 ) *upload {
-	ctx, cancel := progress.WithYield(progress.WithStepFunc(ctx, u.onStep),
-		func() bool { return limit == u.rangeLimit && u.hasWaiter.Load() })
+	ctx, cancel := progress.WithYield(progress.WithStepFunc(ctx, u.writer.recordSegmentStep),
+		func() bool { return limit == u.rangeLimit && u.hasWaiter.Load() || u.writer.acceptsOwnSegments() })
 	started := &upload{cancel: cancel}
 	u.group.Go(func() error {
 		defer cancel()
@@ -210,21 +218,21 @@ func (u *bulkUploader) startUpload(
 		// Any other error means that the transaction was aborted, the upload has yielded or the writer is stopping.
 		started.result.Store(ref)
 		started.hasYielded.Store(ref == nil && progress.HasYielded(ctx))
-		u.finished.Notify()
+		u.writer.cutterSignal.Notify()
 		return nil
 	})
 	return started
 }
 
 func (u *bulkUploader) runUpload(
-	ctx context.Context, tenant chain.TenantID, records chain.Records, isOneTransaction bool,
+	ctx context.Context, tenant chain.TenantID, records chain.Records, isOneTransaction bool, keyPrefix string,
 ) (*segment.Ref, error) {
 	uploadRecords := uploadSegment
 	if isOneTransaction {
 		uploadRecords = uploadTransaction
 	}
 	return retryForever(ctx, tenant.KeyPrefix(), func() (*segment.Ref, error) {
-		ref, err := uploadRecords(ctx, u.store, tenant, records, segmentstore.UploadOptions{})
+		ref, err := uploadRecords(ctx, u.store, tenant, records, segmentstore.UploadOptions{KeyPrefix: keyPrefix})
 		if errors.Is(err, errTransactionAborted) || errors.Is(err, errLogRead) {
 			return nil, backoff.Permanent(err)
 		}

@@ -38,6 +38,8 @@ type collector struct {
 	// sweptKey is where the next sweep starts, because a versioned bucket scans a delete marker for each
 	// earlier pack. A write that lands before it after the grace period stays until the next epoch's first sweep.
 	sweptKey string
+	// unreferencedSince has the time of the first pass that found each of the stream's segment objects unreferenced.
+	unreferencedSince map[string]time.Time
 }
 
 func (c *collector) run(ctx context.Context) error {
@@ -46,7 +48,8 @@ func (c *collector) run(ctx context.Context) error {
 		if err := waitUntilDue(ctx, c.writer.collectorSignal, c.getDeadline); err != nil {
 			return err
 		}
-		if err := errors.Join(c.removeDetachedTenants(ctx), c.deleteReleasedPacks(ctx)); err != nil && ctx.Err() == nil {
+		err := errors.Join(c.removeDetachedTenants(ctx), c.deleteReleasedPacks(ctx), c.deleteOwnSegments(ctx))
+		if err != nil && ctx.Err() == nil {
 			slog.Warn("pack collection failed and will be repeated", "stream", c.writer.id.String(), "error", err)
 		}
 	}
@@ -58,6 +61,9 @@ func (c *collector) getInterval() time.Duration { return min(c.grace, maxCollect
 func (c *collector) getDeadline() time.Time {
 	index := c.writer.Index()
 	earliest := c.lastPassTime.Add(c.getInterval())
+	if len(c.unreferencedSince) > 0 {
+		return earliest
+	}
 	for _, tenant := range index.Tenants {
 		if !tenant.Attached {
 			return earliest
@@ -187,7 +193,7 @@ func CollectAbandoned(
 	if err != nil || len(stored.Runs) > 0 {
 		return false, errors.Join(err, tenantErr)
 	}
-	err = objects.deleteVoidPacks(ctx, &stored.Index, "")
+	err = errors.Join(objects.deleteVoidPacks(ctx, &stored.Index, ""), objects.deleteAbandonedSegments(ctx, &stored.Index))
 	return err == nil, err
 }
 

@@ -22,8 +22,6 @@ const (
 	maxFlushesPerInterval = 4
 	// durabilityTimeout bounds a pack's wait for the fsync that lets it close time.
 	durabilityTimeout = 25 * time.Millisecond
-	// clockKeyName is an absent object of each stream. The answer to its HEAD request has the store's time.
-	clockKeyName = "clock"
 )
 
 // packKind is the reason for which a pack was cut.
@@ -70,12 +68,7 @@ type cutter struct {
 	needsClosingPack bool
 	// packRequestCount is the number of calls of PublishPack that preceded the last cut.
 	packRequestCount uint64
-	// checkedOffset is the end of the entries that a reading of the store's clock has followed.
-	checkedOffset uint64
-	// submittedClosedTime is the closed time of the last pack.
-	submittedClosedTime chain.Time
-	// lastHoldTime is when the batcher last learned which tenants packs omit.
-	lastHoldTime time.Time
+	check            clockCheck
 }
 
 func (c *cutter) run(ctx context.Context) error {
@@ -120,8 +113,6 @@ func (c *cutter) getDeadline() time.Time {
 		return c.lastCutTime.Add(c.interval / maxFlushesPerInterval)
 	case c.hasEntries():
 		return c.lastCutTime.Add(c.interval)
-	case len(c.batcher.heldTimes) > 0 && c.sequence == input.mark:
-		return c.lastHoldTime.Add(c.interval)
 	case c.needsClosingPack && c.sequence == input.mark:
 		return c.lastCutTime.Add(min(c.interval*closingIntervalCount, c.heartbeatInterval))
 	}
@@ -146,12 +137,15 @@ func (c *cutter) cutPack(ctx context.Context) error {
 	if err := c.scanLog(); err != nil {
 		return err
 	}
-	if err := c.recordUncertainTimes(ctx); err != nil {
-		return err
-	}
+	c.readStoreClock(ctx)
 	directory := &pack.Pack{Progress: pack.Progress{ClosedTime: c.closure.closedTime, ScannedOffset: c.scannedOffset.Load()}}
 	body := c.batcher.fillPack(directory)
 	c.bulk.startUploads(ctx, c.batcher.active)
+	addedRanges, err := c.addTimes(ctx, directory)
+	if err != nil {
+		return err
+	}
+	next := &pendingPack{directory: directory, addedRanges: addedRanges}
 
 	// A pack of an idle log does not count as a cut, so the next commit ships at once.
 	hasProgress := len(directory.Events) > 0 || directory.ScannedOffset > startOffset
@@ -161,41 +155,24 @@ func (c *cutter) cutPack(ctx context.Context) error {
 	isClosing := isIdle && c.needsClosingPack
 	c.needsClosingPack = hasProgress || c.needsClosingPack && !isClosing
 	switch heartbeatTime := c.getHeartbeatTime(input); {
-	case len(directory.Events) > 0 || c.closure.flushCount > servedFlushCount || isRequested:
-		c.submitPack(ctx, packRegular, directory, body)
+	case len(directory.Events) > 0 || c.closure.flushCount > servedFlushCount || isRequested || len(addedRanges) > 0:
+		c.submitPack(ctx, packRegular, next, body)
 	case isClosing:
-		c.submitPack(ctx, packClosing, directory, body)
+		c.submitPack(ctx, packClosing, next, body)
 	case !heartbeatTime.IsZero() && !heartbeatTime.After(time.Now()):
-		c.submitPack(ctx, packHeartbeat, directory, body)
+		c.submitPack(ctx, packHeartbeat, next, body)
 	}
 	return nil
 }
 
-// recordUncertainTimes stores the ranges of the scanned entries, and holds the tenants for which that takes too long.
-// Only the store's clock shows that every node was paused before a commit, so a reading of it comes first.
-func (c *cutter) recordUncertainTimes(ctx context.Context) error {
-	recorder := c.publisher.options.TimeRecorder
-	if recorder == nil {
-		return nil
-	}
-	if c.scannedOffset.Load() > c.checkedOffset {
-		c.checkedOffset = c.log.End()
-		recorder.ReadStoreClock(ctx, c.writer.id.KeyPrefix()+clockKeyName)
-	}
-	c.batcher.holdTenants(recorder.PreparePublication(ctx), c.submittedClosedTime)
-	c.lastHoldTime = time.Now()
-	return ctx.Err()
-}
-
-func (c *cutter) submitPack(ctx context.Context, kind packKind, directory *pack.Pack, body []byte) {
+func (c *cutter) submitPack(ctx context.Context, kind packKind, next *pendingPack, body []byte) {
 	c.sequence++
-	c.lastPackTime, c.submittedClosedTime = time.Now(), directory.ClosedTime
+	c.lastPackTime = time.Now()
+	directory := next.directory
 	directory.Stream, directory.ID = c.writer.id, pack.ID{Epoch: c.writer.epoch, Sequence: c.sequence}
 	directory.ConfirmedSequence, directory.CopyOffsets = c.writer.getCutterInput().mark, c.writer.selectPackOffsets(c.log.CopyOffsets())
-	c.publisher.submitPack(ctx, &pendingPack{
-		kind: kind, directory: directory, encoded: directory.Encode(body), flushCount: c.closure.flushCount,
-		packRequestCount: c.packRequestCount,
-	})
+	next.kind, next.encoded, next.flushCount, next.packRequestCount = kind, directory.Encode(body), c.closure.flushCount, c.packRequestCount
+	c.publisher.submitPack(ctx, next)
 }
 
 // closeTime asks the log for a closed time. If its entries are not durable

@@ -212,8 +212,8 @@ func (w *Writer) writeIndex(ctx context.Context, options Options, isRetry bool) 
 	next.CopyOffsets = w.omitOtherReplicas(next.CopyOffsets, next.Replicas)
 	w.changes = indexChanges{}
 	w.mutex.Unlock()
-	if options.TimeRecorder != nil {
-		options.TimeRecorder.PreparePublication(ctx) // An upload may have shown a pause that a slow answer before it hid.
+	if err := w.addUnstoredRanges(ctx, &next, options); err != nil {
+		return stored, err
 	}
 
 	unreferenced, now := next.FindUnreferenced(), options.Clock.Now()

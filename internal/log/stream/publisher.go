@@ -18,6 +18,8 @@ type pendingPack struct {
 	kind      packKind
 	directory *pack.Pack
 	encoded   []byte
+	// addedRanges has the uncertain ranges that were not published when it was cut.
+	addedRanges pack.TenantRanges
 	// flushCount and packRequestCount are the numbers of requests that its publication serves.
 	flushCount, packRequestCount uint64
 	submitTime                   time.Time
@@ -73,6 +75,10 @@ func (p *publisher) run(ctx context.Context) error {
 			return ctx.Err()
 		}
 		p.writer.publishPack(next)
+		if len(next.addedRanges) > 0 {
+			p.options.TimeRecorder.MarkStored(next.addedRanges)
+			p.writer.forwarderSignal.Notify()
+		}
 		events := next.directory.Events
 		for eventIndex, event := range events {
 			if p.options.OnPublished != nil && (eventIndex == 0 || event.Tenant != events[eventIndex-1].Tenant) {
@@ -89,9 +95,10 @@ func (w *Writer) publishPack(confirmed *pendingPack) {
 		w.packStarts = append(w.packStarts, newPackStart(confirmed.directory, w.index.ShippedOffset))
 	}
 	w.index.Apply(confirmed.directory)
+	w.setPendingRanges(w.pendingRanges.Merge(confirmed.addedRanges)) // The pack may repeat ranges that were forwarded since.
 	w.confirmedSequence = confirmed.directory.ConfirmedSequence
 	w.servedFlushCount, w.packLatency = confirmed.flushCount, time.Since(confirmed.submitTime)
-	w.servedPackRequestCount = confirmed.packRequestCount
+	w.servedPackRequestCount, w.lastPublicationTime = confirmed.packRequestCount, time.Now()
 	w.stats.addPack(confirmed)
 	w.recordPack(confirmed)
 	w.cutterSignal.Notify()

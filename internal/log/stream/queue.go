@@ -59,6 +59,8 @@ func (i *item) isReady() bool {
 	return !i.needsUpload() || i.upload != nil && i.upload.result.Load() != nil
 }
 
+func (q *tenantQueue) hasReadyItem() bool { return len(q.items) > 0 && q.items[0].isReady() }
+
 // checkEntry returns an error unless entry continues the tenant's history.
 func (q *tenantQueue) checkEntry(entry *nodelog.Entry) error {
 	if entry.Kind != nodelog.KindRecord {
@@ -147,20 +149,6 @@ func (q *tenantQueue) getLag() (lag pack.Lag, ok bool) {
 		return pack.Lag{Offset: q.open.offset, ClosedTime: pack.NoException}, true
 	}
 	return pack.Lag{}, false
-}
-
-// getHeldLag returns the exception for a tenant whose closed time must not exceed closedTime.
-func (q *tenantQueue) getHeldLag(scannedOffset uint64, closedTime chain.Time) pack.Lag {
-	held := pack.Lag{Offset: scannedOffset, ClosedTime: closedTime}
-	if lag, ok := q.getLag(); ok {
-		held.Offset = lag.Offset
-	}
-	for _, unshipped := range q.items {
-		if unshipped.event.Kind == pack.EventPiece {
-			held.ClosedTime = min(held.ClosedTime, unshipped.firstTime-1)
-		}
-	}
-	return held
 }
 
 // estimateSize returns the approximate uncompressed size of record in bytes.

@@ -76,8 +76,10 @@ func BeginRecovery(ctx context.Context, store objectstore.Store, id chain.Stream
 type SealOptions struct {
 	// Clock gives the time that the seal closes.
 	Clock clock.Clock
-	// TimeRecorder, if set, stores the uncertain commit times of the entries before the seal publishes them.
+	// TimeRecorder, if set, supplies the uncertain commit times of the seal, and its format gate.
 	TimeRecorder *timerecord.Recorder
+	// ClockEvidence limits the commits that may have followed an unnoticed pause.
+	ClockEvidence timerecord.ClockEvidence
 	// LacksQuorum states that acknowledged entries may exist above the end of the log.
 	LacksQuorum bool
 	// RemovedNodes lists the copies that count as empty only because an operator has removed their nodes.
@@ -112,8 +114,8 @@ type sealer struct {
 	SealOptions
 	epoch, end uint64
 	read       func(from, to uint64) nodelog.Entries
-	// indexedTenants is that of the stored index, as the current attempt read it.
-	indexedTenants map[chain.TenantID]pack.Tenant
+	// storedIndex is the stored index, as the current attempt read it.
+	storedIndex *pack.Index
 }
 
 // sealEpoch makes one attempt. If state is outdated, the seal's slot is taken or the index has changed.
@@ -124,7 +126,7 @@ func (s sealer) sealEpoch(ctx context.Context, state *recoveryState) (err error)
 		}
 	}
 	index, found := state.stored.Clone(), state.found
-	s.indexedTenants = state.stored.Tenants
+	s.storedIndex = &state.stored.Index
 	switch {
 	case found.getEnd().isIntactSeal():
 		err = s.adoptSeal(&index, found.getEnd().directory)
@@ -223,7 +225,11 @@ func (s sealer) applyLogTail(
 	if err != nil {
 		return nil, 0, err
 	}
-	if err := s.uploadSegments(ctx, tail); err != nil {
+	var keyPrefix string
+	if s.mayWriteFormat5(index, found) {
+		keyPrefix = s.formatSegmentPrefix(s.epoch, sealOffset)
+	}
+	if err := s.uploadSegments(ctx, tail, keyPrefix); err != nil {
 		return nil, 0, err
 	}
 	completeOffset = s.end
@@ -231,7 +237,7 @@ func (s sealer) applyLogTail(
 		completeOffset = min(completeOffset, offset)
 	}
 	body = tail.fillPack(seal)
-	if err := s.storeUncertainTimes(ctx, recovered, found, seal, len(index.Lagging) > 0); err != nil {
+	if err := s.addTimes(ctx, index, found, seal, recovered); err != nil {
 		return nil, 0, err
 	}
 	// What still lags after the scan is transactions without a final part, which are void. The exceptions
@@ -258,6 +264,9 @@ func (s sealer) scanTail(
 		if _, isDropped := tail.dropOffsets[entry.Tenant]; err == nil && !isDropped && !index.IsShipped(entry.Tenant, entry.Offset) {
 			err = tail.addEntry(&entry)
 			recovered.AddErrorBound(entry.Record.Time, entry.TimeError)
+			if err == nil && entry.Record.Final {
+				recovered.AddUncheckedCommits(entry.Tenant, entry.Record.Time, entry.Record.Time)
+			}
 		}
 		switch {
 		case !errors.Is(err, ErrInvalidLog):
@@ -274,7 +283,7 @@ func (s sealer) scanTail(
 	return tail, ctx.Err()
 }
 
-func (s sealer) uploadSegments(ctx context.Context, tail *batcher) error {
+func (s sealer) uploadSegments(ctx context.Context, tail *batcher, keyPrefix string) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxRangeUploads)
 	for tenant, queue := range tail.active {
@@ -283,7 +292,7 @@ func (s sealer) uploadSegments(ctx context.Context, tail *batcher) error {
 				piece.upload = &upload{}
 				group.Go(func() error {
 					// Every tenant of the stream waits for this upload.
-					options := segmentstore.UploadOptions{ObjectSize: segmentstore.ChooseFastestObjectSize(piece.to - piece.from)}
+					options := segmentstore.UploadOptions{ObjectSize: segmentstore.ChooseFastestObjectSize(piece.to - piece.from), KeyPrefix: keyPrefix}
 					ref, err := uploadSegment(ctx, s.store, tenant, piece.readRecords(s.read), options)
 					piece.upload.result.Store(ref)
 					return err

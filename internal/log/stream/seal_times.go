@@ -5,44 +5,83 @@ import (
 	"slices"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/store/timerecord"
 )
 
-// storeUncertainTimes stores the uncertain ranges of the commits in found and seal. The answer to a pack's upload
-// may be the first evidence of a pause, so only the stored index proves that the ranges of a commit are stored.
-func (s sealer) storeUncertainTimes(
-	ctx context.Context, recovered timerecord.RecoveredCommits, found unindexedSlots, seal *pack.Pack, hasLaggingTenants bool,
+// wasWrittenInFormat5 reports whether index or a pack above its mark has pack.Times.
+func wasWrittenInFormat5(index *pack.Index, found unindexedSlots) bool {
+	return index.Times != nil || slices.ContainsFunc(found.all, func(current slot) bool {
+		return current.directory != nil && current.directory.Times != nil
+	})
+}
+
+func (s sealer) mayWriteFormat5(index *pack.Index, found unindexedSlots) bool {
+	return s.TimeRecorder != nil && (wasWrittenInFormat5(index, found) || s.TimeRecorder.FormatGate.Allows(formatgate.RecordFormat))
+}
+
+// addTimes states the uncertain ranges of the commits in found and seal, or before format 5 stores them in the time records.
+// The answer to a pack's upload may be the first evidence of a pause, so only the stored index proves that a commit has its ranges.
+func (s sealer) addTimes(
+	ctx context.Context, index *pack.Index, found unindexedSlots, seal *pack.Pack, recovered timerecord.RecoveredCommits,
 ) error {
-	if s.TimeRecorder == nil {
+	recorder, isFormat5Log := s.TimeRecorder, wasWrittenInFormat5(index, found)
+	if recorder == nil {
 		return nil
 	}
-	if hasLaggingTenants {
-		if err := s.TimeRecorder.ReadWriterRanges(ctx, &recovered, s.id.Node); err != nil {
+	if len(index.Lagging) > 0 && !isFormat5Log {
+		if err := recorder.ReadWriterRanges(ctx, &recovered, s.id.Node); err != nil {
 			return err
 		}
 	}
+	// The log replaces the commits of a pack with damaged data, or after a lost one, but not its ranges.
+	ranges := s.storedIndex.Times.GetTenants()
 	attachTimes := map[chain.TenantID]chain.Time{}
 	for _, current := range append(slices.Clip(found.all), slot{directory: seal}) {
-		if current.directory == nil {
-			continue
-		}
-		for _, event := range current.directory.Events {
-			switch event.Kind {
-			case pack.EventAttach:
-				attachTimes[event.Tenant] = event.Head.Time
-			case pack.EventPiece:
-				previousTime := max(s.indexedTenants[event.Tenant].Head.Time, attachTimes[event.Tenant])
-				recovered.AddCommits(event.Tenant, min(previousTime+1, event.Head.Time), event.Head.Time)
-			}
+		if current.directory != nil && !current.isSeal() {
+			ranges = ranges.Merge(current.directory.Times.GetTenants())
+			s.addPieceTimes(&recovered, current.directory, attachTimes)
 		}
 	}
-	recovered.Log = &timerecord.RecoveringLog{Stream: s.id, IsUnsealed: s.isUnsealed}
-	s.TimeRecorder.StoreRecovered(ctx, recovered)
-	return ctx.Err()
+	ranges = ranges.Merge(recorder.ListRecoveredRanges(recovered))
+	if s.id.Node == recorder.Node {
+		ranges = ranges.Merge(recorder.ListUnstored())
+	}
+	if !s.mayWriteFormat5(index, found) {
+		return recorder.WriteRecords(ctx, &pack.Times{Tenants: ranges})
+	}
+	// A writer of an earlier format may have had members that keep no evidence, so every failover would refuse timestamps.
+	if isFormat5Log {
+		addUncheckedHeads(&recovered, index)
+		ranges = ranges.Merge(recorder.BoundUncheckedCommits(recovered, s.ClockEvidence))
+	}
+	seal.Times = index.Times.WithTenants(ranges)
+	seal.Times.UncheckedAfter = 0
+	return nil
 }
 
-func (s sealer) isUnsealed(ctx context.Context) bool {
-	index, err := ReadIndex(ctx, s.store, s.id)
-	return err == nil && !index.IsSealed(s.epoch)
+// addPieceTimes adds the commits in directory to recovered. attachTimes has the head time of each attach event so far.
+func (s sealer) addPieceTimes(recovered *timerecord.RecoveredCommits, directory *pack.Pack, attachTimes map[chain.TenantID]chain.Time) {
+	for _, event := range directory.Events {
+		switch event.Kind {
+		case pack.EventAttach:
+			attachTimes[event.Tenant] = event.Head.Time
+		case pack.EventPiece:
+			previousTime := max(s.storedIndex.Tenants[event.Tenant].Head.Time, attachTimes[event.Tenant])
+			recovered.AddCommits(event.Tenant, min(previousTime+1, event.Head.Time), event.Head.Time)
+		}
+	}
+}
+
+// addUncheckedHeads adds the published commits that only slow answers of the store have followed.
+func addUncheckedHeads(recovered *timerecord.RecoveredCommits, index *pack.Index) {
+	if index.Times == nil || index.Times.UncheckedAfter == 0 {
+		return
+	}
+	for id, tenant := range index.Tenants {
+		if tenant.Head.Time > index.Times.UncheckedAfter {
+			recovered.AddUncheckedCommits(id, index.Times.UncheckedAfter+1, tenant.Head.Time)
+		}
+	}
 }

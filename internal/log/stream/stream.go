@@ -15,6 +15,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/log/nodelog"
+	"bilberry.dev/bilberry/internal/store/timerecord"
 )
 
 // maxInFlight bounds the packs that are cut but not published. Readers rely on
@@ -56,12 +57,6 @@ type Log interface {
 	RetainReplicas(offset uint64)
 }
 
-// TimeRecorder is what a Writer needs of a timerecord.Recorder.
-type TimeRecorder interface {
-	ReadStoreClock(ctx context.Context, key string)
-	PreparePublication(ctx context.Context) (unrecordedTenants []chain.TenantID)
-}
-
 // CompactedTxidFunc returns the txid through which the tenant's stored manifest
 // needs no pack, or the largest txid if the tenant has expired.
 type CompactedTxidFunc = func(context.Context, chain.TenantID) (chain.Txid, error)
@@ -80,8 +75,10 @@ type Options struct {
 	IndexInterval time.Duration
 	// GCGrace is how long a pack outlives its last reference. The default is 1 h.
 	GCGrace time.Duration
-	// TimeRecorder, if set, stores the uncertain commit times of a pack before its upload.
-	TimeRecorder TimeRecorder
+	// TimeRecorder, if set, supplies the uncertain commit times of each pack, and its format gate.
+	TimeRecorder *timerecord.Recorder
+	// ForwardRanges is called for each tenant with such times. If nil, they stay in the index.
+	ForwardRanges ForwardFunc
 	// OnPublished, if set, is called after a tenant's entries are published. It must not block.
 	OnPublished func(chain.TenantID)
 	// OnIndexLost, if set, is called before the writer replaces a lost or rolled-back index. It must not block.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/pack"
@@ -36,6 +37,17 @@ type Tail struct {
 	Seal *SealInfo
 	// Loss, if not nil, may have destroyed the attachment, or transactions after Head.
 	Loss *pack.Loss
+	// UncertainTimes has the tenant's ranges that its manifest may lack, under any ownership epoch.
+	UncertainTimes []clock.UncertainRange `json:",omitempty"`
+	// WriterTimes is pack.Times.Writer. Unless HasTimes is set, the time record of the stream's node has those ranges.
+	WriterTimes []clock.UncertainRange `json:",omitempty"`
+	HasTimes    bool                   `json:",omitempty"`
+}
+
+func (t *Tail) setTimes(times *pack.Times, tenantRanges []clock.UncertainRange) {
+	if t.UncertainTimes, t.HasTimes = tenantRanges, times != nil; t.HasTimes {
+		t.WriterTimes = times.Writer
+	}
 }
 
 // GetEnd returns the argument of manifest.Manifest.FindHead.
@@ -96,6 +108,7 @@ func ReadTail(ctx context.Context, store objectstore.Store, id chain.StreamID, t
 // FindTail is ReadTail for the sealed index of the stream id.
 func FindTail(id chain.StreamID, index *pack.Index, tenant chain.TenantID, ownershipEpoch uint64) Tail {
 	tail := storage{id: id}.buildTail(findAttachment(index, tenant, ownershipEpoch))
+	tail.setTimes(index.Times, index.Times.GetTenants()[tenant])
 	if index.IsSealed(index.Epoch) && index.Tenants[tenant].OwnershipEpoch <= ownershipEpoch {
 		tail.Seal = &SealInfo{Key: pack.ID{Epoch: index.Epoch, Sequence: index.Mark}.Key(id), Epoch: index.Epoch, ClosedTime: index.ClosedTime}
 	}

@@ -3,6 +3,7 @@ package stream
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -23,15 +24,19 @@ const maxExpectedPackLatency = 5 * time.Second
 type Writer struct {
 	// packHolders has a chain.TenantID key for each hold of HoldPacks.
 	packHolders sync.Map
+	// mayHaveSegments is unset while the collector knows of no segment under the stream's prefix.
+	mayHaveSegments atomic.Bool
 
 	storage
 	epoch uint64
 
-	cutterSignal, indexSignal, collectorSignal contextutil.Signal
+	cutterSignal, indexSignal, collectorSignal, forwarderSignal contextutil.Signal
 
 	mutex sync.Mutex
 	// index is the published state: stored, the confirmed prefix of packs, and local changes.
 	index pack.Index
+	// pendingRanges has the published ranges that manifests may lack. From format 5, index has them too.
+	pendingRanges pack.TenantRanges
 	// confirmedSequence is the ConfirmedSequence of the pack at index.Mark.
 	confirmedSequence uint64
 	// packStarts covers the published packs that may have uncompacted pieces.
@@ -46,7 +51,7 @@ type Writer struct {
 	// proposedReplicas is the argument of the last SetReplicas, and knownReplicas has the nodes of every replica set so far.
 	proposedReplicas, knownReplicas []string
 	flushCount, servedFlushCount    uint64
-	// packRequestCount counts the calls of PublishPack.
+	// packRequestCount counts the calls of requestPack.
 	packRequestCount, servedPackRequestCount uint64
 	// isRecreated is set once the writer has begun to replace a lost index.
 	isRecreated bool
@@ -56,8 +61,9 @@ type Writer struct {
 	// segmentStepCount counts the steps of segment uploads.
 	segmentStepCount uint64
 	// packLatency is the time from the cut of the last published pack to its publication.
-	packLatency time.Duration
-	stopErr     error
+	packLatency         time.Duration
+	lastPublicationTime time.Time
+	stopErr             error
 	// changed is notified when a waiter's condition may have changed.
 	changed contextutil.Broadcast
 }
@@ -66,6 +72,7 @@ func newWriter(objects storage, stored storedIndex) *Writer {
 	return &Writer{
 		storage: objects, epoch: stored.Epoch, index: stored.Clone(), stored: stored,
 		cutterSignal: contextutil.NewSignal(), indexSignal: contextutil.NewSignal(), collectorSignal: contextutil.NewSignal(),
+		forwarderSignal: contextutil.NewSignal(), pendingRanges: stored.Times.GetTenants(),
 	}
 }
 
@@ -75,13 +82,14 @@ func newWriter(objects storage, stored storedIndex) *Writer {
 func (w *Writer) Run(ctx context.Context, log Log, options Options) error {
 	options = options.applyDefaults()
 	index := w.Index()
+	w.mayHaveSegments.Store(index.Times != nil)
 	group, ctx := errgroup.WithContext(ctx)
 	packPublisher := &publisher{writer: w, options: options, group: group, pending: make(chan *pendingPack, maxInFlight)}
 	packCutter := &cutter{
 		writer: w, log: log, interval: options.PackInterval, heartbeatInterval: options.HeartbeatInterval, publisher: packPublisher,
-		batcher: newBatcher(&index), bulk: newBulkUploader(w.store, log, group, w.cutterSignal, w.recordSegmentStep),
+		batcher: newBatcher(&index), bulk: newBulkUploader(w, log, group),
 		scanFinished: contextutil.NewSignal(), closure: timeClosure{closedTime: index.ClosedTime},
-		lastCutTime: time.Now().Add(-options.PackInterval), lastPackTime: time.Now(), submittedClosedTime: index.ClosedTime,
+		lastCutTime: time.Now().Add(-options.PackInterval), lastPackTime: time.Now(), check: clockCheck{checkedTime: index.ClosedTime},
 	}
 	packCollector := &collector{writer: w, clock: options.Clock, grace: max(options.GCGrace, minGrace), getCompactedTxid: options.CompactedTxid}
 	group.Go(func() error { return packCutter.run(ctx) })
@@ -89,6 +97,9 @@ func (w *Writer) Run(ctx context.Context, log Log, options Options) error {
 	group.Go(func() error { return packPublisher.run(ctx) })
 	group.Go(func() error { return packCollector.run(ctx) })
 	group.Go(func() error { return w.maintainIndex(ctx, log, options) })
+	if options.ForwardRanges != nil {
+		group.Go(func() error { return w.forwardRanges(ctx, options.ForwardRanges) })
+	}
 	err := group.Wait()
 
 	w.mutex.Lock()
@@ -185,8 +196,11 @@ func (w *Writer) Published(tenant chain.TenantID) (head chain.Position, closed c
 func (w *Writer) Tail(tenant chain.TenantID) Tail {
 	w.mutex.Lock()
 	attachment, closedTime, loss := findAttachment(&w.index, tenant, w.index.Tenants[tenant].OwnershipEpoch)
+	times, ranges := w.index.Times, w.pendingRanges[tenant]
 	w.mutex.Unlock()
-	return w.buildTail(attachment, closedTime, loss)
+	tail := w.buildTail(attachment, closedTime, loss)
+	tail.setTimes(times, ranges)
+	return tail
 }
 
 // Loss returns the stream's latest loss, or nil.
@@ -234,12 +248,16 @@ func (w *Writer) Flush(ctx context.Context, tenant chain.TenantID) error {
 // PublishPack waits for the publication of a pack that is cut after the call.
 // Unlike Flush, it also returns while no replica makes the log's last entries durable.
 func (w *Writer) PublishPack(ctx context.Context) error {
-	w.mutex.Lock()
-	w.packRequestCount++
-	requestCount := w.packRequestCount
-	w.mutex.Unlock()
-	w.cutterSignal.Notify()
+	requestCount := w.requestPack()
 	return w.waitUntil(ctx, func() bool { return w.servedPackRequestCount >= requestCount })
+}
+
+func (w *Writer) requestPack() (requestCount uint64) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.packRequestCount++
+	w.cutterSignal.Notify()
+	return w.packRequestCount
 }
 
 // flushPack waits for the publication of a pack that has scanned the entries appended before the call.

@@ -53,7 +53,6 @@ func (n *node) sealForPromotion(ctx context.Context, last *incarnation) error {
 		return nil
 	}
 	if err == nil && index.State != pack.StateSealed {
-		n.timeRecorder.FlushRanges(ctx)
 		_, err = n.replication.Recover(ctx, self.Stream(), false)
 	}
 	if err != nil {

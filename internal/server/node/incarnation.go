@@ -71,7 +71,6 @@ func (n *node) startIncarnation(ctx context.Context) (*incarnation, error) {
 		current.backups.NotifyIndexLost() // A deletion may reach the tenants after their first audit.
 	}
 	current.lifetime, current.cancel = context.WithCancelCause(context.WithoutCancel(ctx))
-	n.timeRecorder.OnStored.Store(new(current.backups.NotifyTimeRecordStored))
 	indexLost := contextutil.NewSignal()
 	streamOptions := n.newStreamOptions(current.backups, indexLost)
 	current.services.Go(func() { current.cancel(writer.Run(current.lifetime, log, streamOptions)) })
@@ -171,13 +170,14 @@ func (n *node) newLossAuditFilter(current *incarnation) func(chain.TenantID) boo
 
 func (n *node) newStreamOptions(backups *backup.Service, indexLost contextutil.Signal) stream.Options {
 	return stream.Options{
-		Clock:        n.clock.Now,
-		PackInterval: n.config.PackInterval,
-		HedgeAfter:   cmp.Or(n.config.HedgeAfter, time.Hour), // Zero turns hedging off.
-		GCGrace:      max(n.config.GCGrace, time.Nanosecond),
-		TimeRecorder: n.timeRecorder,
-		BeforeFence:  backups.RewriteLostManifests,
-		OnPublished:  backups.NotifyPublished,
+		Clock:         n.clock.Now,
+		PackInterval:  n.config.PackInterval,
+		HedgeAfter:    cmp.Or(n.config.HedgeAfter, time.Hour), // Zero turns hedging off.
+		GCGrace:       max(n.config.GCGrace, time.Nanosecond),
+		TimeRecorder:  n.timeRecorder,
+		ForwardRanges: n.membership.ForwardRanges,
+		BeforeFence:   backups.RewriteLostManifests,
+		OnPublished:   backups.NotifyPublished,
 		OnIndexLost: func() {
 			backups.NotifyIndexLost()
 			n.router.ReportStoreLoss()
@@ -211,7 +211,6 @@ func (n *node) shutDown(ctx context.Context, current *incarnation) error {
 	n.faults.starts.reset()
 	ctx, cancel := progress.WithStallTimeout(ctx, sealTimeout)
 	defer cancel()
-	n.timeRecorder.FlushRanges(ctx)
 	if _, err := n.replication.Recover(ctx, current.writer.ID(), false); err != nil {
 		return newUnpublishedLogError(err)
 	}

@@ -54,7 +54,6 @@ func (n *node) sealEarlierEpoch(ctx context.Context, id chain.StreamID, epoch ui
 	if err := n.membership.CheckNodeIDIsFree(ctx, stored); err != nil {
 		return err
 	}
-	n.timeRecorder.FlushRanges(ctx)
 	if index, err := stream.ReadRepairedIndex(ctx, n.store, id); err != nil || index.IsSealed(epoch) {
 		return err
 	}

@@ -36,7 +36,7 @@ type layerWriter struct {
 func (w *layerWriter) writeLayer(ctx context.Context, input layerInput) (ref segment.Ref, _ error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	newKey := func() string { return segment.NewKey(w.tenant, input.firstTxid) }
+	newKey := func() string { return w.options.newKey(w.tenant, input.firstTxid) }
 	objects := newObjectWriter(w.store, w.options, cancel, newKey)
 	ref, err := w.writeBlocks(ctx, objects, input)
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/parallel"
@@ -24,6 +25,16 @@ type UploadOptions struct {
 	ObjectSize int
 	// BlockSize is the uncompressed size in bytes of a layer's blocks. The default is layer.DefaultBlockSize.
 	BlockSize int
+	// KeyPrefix, if set, replaces the directory of the tenant's segments in each key.
+	KeyPrefix string
+}
+
+func (o UploadOptions) newKey(tenant chain.TenantID, firstTxid chain.Txid) string {
+	key := segment.NewKey(tenant, firstTxid)
+	if o.KeyPrefix != "" {
+		return o.KeyPrefix + path.Base(key)
+	}
+	return key
 }
 
 // Upload stores records, one or more consecutive whole transactions, as a
@@ -34,7 +45,7 @@ func Upload(ctx context.Context, store objectstore.Store, tenant chain.TenantID,
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	current := &upload{tenant: tenant, options: options, ref: segment.Ref{Level: options.Level}}
-	current.objects = newObjectWriter(store, options, cancel, func() string { return segment.NewKey(tenant, current.ref.FirstTxid) })
+	current.objects = newObjectWriter(store, options, cancel, func() string { return options.newKey(tenant, current.ref.FirstTxid) })
 
 	if err := current.writeHistory(ctx, records); err != nil {
 		cancel(err)

@@ -1,5 +1,5 @@
-// Package timerecord stores which of a tenant's commit times are uncertain.
-// Only a tenant that committed during a clock fault has a record.
+// Package timerecord finds which of a tenant's commit times are uncertain, so that its stream can publish that.
+// It also reads the time records, in which formats before 5 store those ranges.
 package timerecord
 
 import (
@@ -10,7 +10,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 
@@ -21,12 +20,7 @@ import (
 	"bilberry.dev/bilberry/internal/store/register"
 )
 
-// maxRangeCount bounds the size of a record. Beyond it the oldest ranges are merged.
-const maxRangeCount = 1024
-
 var recordFormat = chain.Format{Name: "time record", Magic: "BBTR", Version: 1}
-
-var errWitnessOutdated = errors.New("the register of the time record is written, but its witness is not")
 
 // GetKey returns the key of the register of tenant. It is outside the tenant's
 // prefix, where an owner deletes what the manifest does not reference.
@@ -61,8 +55,7 @@ func readRecord(
 ) (stored storedRecord, err error) {
 	var reads sync.WaitGroup
 	reads.Go(func() { stored.witness, err = readWitness(ctx, store, tenant) })
-	// Heal would fail while the fallback alone cannot be written.
-	reads.Go(func() { _, stored.fallbackRanges, stored.fallbackErr = readFallback(ctx, store, tenant, register.Read) })
+	reads.Go(func() { stored.fallbackRanges, stored.fallbackErr = readFallback(ctx, store, tenant) })
 	stored.value, stored.valueErr = readRegister(ctx, store, GetKey(tenant))
 	reads.Wait()
 	if stored.witness.damage != nil && errors.Is(stored.valueErr, objectstore.ErrNotFound) {
@@ -82,86 +75,44 @@ func readRecord(
 	return stored, err
 }
 
-// listRanges includes added, and the ranges of the witness, which a register that was rolled back lacks.
-// The fallback is merged last, so that a range that both it and added have still replaces its provisional version.
-func (s storedRecord) listRanges(added ...clock.UncertainRange) []clock.UncertainRange {
-	return MergeCopies(s.fallbackRanges, mergeRanges(MergeCopies(s.witness.ranges, s.valueRanges), added))
+// readFallback reads the register in which format 4 stores the ranges that the record refuses.
+func readFallback(ctx context.Context, store objectstore.Store, tenant chain.TenantID) ([]clock.UncertainRange, error) {
+	value, err := register.Read(ctx, store, GetWitnessKey(tenant))
+	if errors.Is(err, objectstore.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return decodeRecord(GetWitnessKey(tenant), value.Data)
 }
 
-// ReadRanges returns the uncertain ranges of tenant, in ascending order of First. They include
-// copied, the ranges in a manifest that was read earlier, in case the store has lost the record.
+// listRanges includes the ranges of the witness, which a register that was rolled back lacks.
+func (s storedRecord) listRanges() []clock.UncertainRange {
+	return clock.MergeRanges(s.fallbackRanges, clock.MergeRanges(s.witness.ranges, s.valueRanges))
+}
+
+// ReadRanges returns the ranges in the record of tenant, in ascending order of First, merged with known.
 func ReadRanges(
-	ctx context.Context, store objectstore.Store, tenant chain.TenantID, copied ...clock.UncertainRange,
+	ctx context.Context, store objectstore.Store, tenant chain.TenantID, known ...clock.UncertainRange,
 ) ([]clock.UncertainRange, error) {
 	stored, err := readRecord(ctx, store, tenant, register.Read)
 	if err = cmp.Or(err, stored.fallbackErr); err != nil {
 		return nil, err
 	}
-	return MergeCopies(copied, stored.listRanges()), nil
+	return MergeRecorded(known, stored.listRanges()), nil
 }
 
-// AddRanges adds ranges to the record of tenant. Any node may call it, also one that no longer owns the tenant.
-func AddRanges(ctx context.Context, store objectstore.Store, tenant chain.TenantID, ranges []clock.UncertainRange) error {
-	for {
-		err := writeRecord(ctx, store, tenant, ranges)
-		if !errors.Is(err, register.ErrConflict) && !errors.Is(err, objectstore.ErrPreconditionFailed) {
-			return err
-		}
-	}
+// MergeRecorded merges known, the ranges of a manifest and a stream, with recorded, those of a record.
+// Either may have the final version of a provisional range in the other.
+func MergeRecorded(known, recorded []clock.UncertainRange) []clock.UncertainRange {
+	final := slices.DeleteFunc(slices.Clone(known), clock.UncertainRange.IsProvisional)
+	return clock.MergeRanges(known, clock.MergeRanges(recorded, final))
 }
 
-func writeRecord(ctx context.Context, store objectstore.Store, tenant chain.TenantID, added []clock.UncertainRange) error {
-	stored, err := readRecord(ctx, store, tenant, register.Heal)
-	if err != nil {
-		return err
-	}
-	ranges := stored.listRanges(added...)
-	data, write := encodeRanges(ranges), register.Swap
-	if stored.valueErr != nil && !errors.Is(stored.valueErr, objectstore.ErrNotFound) {
-		write = register.Recreate
-	}
-	if !slices.Equal(ranges, stored.valueRanges) {
-		_, err = write(ctx, store, GetKey(tenant), stored.value, data)
-	}
-	if err != nil || slices.Equal(ranges, stored.witness.ranges) {
-		return err
-	}
-	if err := stored.witness.replace(ctx, store, tenant, data); err != nil {
-		return fmt.Errorf("%w: %w", errWitnessOutdated, err)
-	}
-	return nil
-}
-
-// HealRecord rewrites the damaged or outdated copies of the record of tenant, if it has one. It returns the damage
-// of a register without a valid copy, and an error if the witness cannot replace that. A write in progress
-// looks like the damage of a single copy, so that is not returned. copied and ranges are as for ReadRanges.
-func HealRecord(
-	ctx context.Context, store objectstore.Store, tenant chain.TenantID, copied ...clock.UncertainRange,
-) (ranges []clock.UncertainRange, healed, err error) {
-	stored, err := readRecord(ctx, store, tenant, register.Read)
-	ranges = MergeCopies(copied, stored.listRanges())
-	isIntact := len(stored.value.Degraded) == 0 && slices.Equal(stored.valueRanges, stored.witness.ranges)
-	if err = cmp.Or(err, stored.fallbackErr); err != nil || isIntact && AreCovered(stored.valueRanges, ranges) {
-		return ranges, nil, err
-	}
-	switch healed = stored.valueErr; {
-	case !errors.Is(healed, objectstore.ErrNotFound):
-	case stored.witness.ranges == nil && AreCovered(stored.fallbackRanges, ranges):
-		healed = nil // Only the fallback was written.
-	default:
-		// The register is written first, but its read may have preceded both writes.
-		if _, healed = register.Read(ctx, store, GetKey(tenant)); errors.Is(healed, objectstore.ErrNotFound) {
-			healed = failure.NewMissing(register.CopyKeys(GetKey(tenant))[1])
-		}
-	}
-	storedRanges := stored.listRanges()
-	lost := slices.DeleteFunc(slices.Clone(ranges), func(uncertain clock.UncertainRange) bool { return isCovered(storedRanges, uncertain) })
-	return ranges, healed, AddRanges(ctx, store, tenant, lost)
-}
-
-func encodeRanges(ranges []clock.UncertainRange) []byte {
-	body, _ := json.Marshal(ranges) // Every field is an integer.
-	return chain.AppendChecksum(append(recordFormat.EncodeHeader(), body...))
+// failsEveryReader reports whether err also refuses every timestamp of the tenant permanently, so that
+// no range is needed. An unreadable object may become readable at any time.
+func failsEveryReader(err error) bool {
+	return failure.IsDamage(err) && !errors.Is(err, objectstore.ErrUnreadable) || errors.Is(err, chain.ErrUnsupportedVersion)
 }
 
 func decodeRecord(key string, data []byte) ([]clock.UncertainRange, error) {
@@ -184,52 +135,4 @@ func DecodeRanges(data []byte) (ranges []clock.UncertainRange, _ error) {
 		return nil, fmt.Errorf("%s is intact but does not parse: %w: %w", recordFormat.Name, err, chain.ErrUnsupportedVersion)
 	}
 	return ranges, nil
-}
-
-// MergeCopies returns the ranges of an earlier and a later copy of one record. It modifies neither.
-func MergeCopies(earlier, later []clock.UncertainRange) []clock.UncertainRange {
-	return mergeRanges(slices.Clone(earlier), later)
-}
-
-// mergeRanges adds added to stored, in place of their provisional versions.
-func mergeRanges(stored, added []clock.UncertainRange) []clock.UncertainRange {
-	for _, next := range added {
-		if isCovered(stored, next) {
-			continue
-		}
-		stored = append(slices.DeleteFunc(stored, func(old clock.UncertainRange) bool {
-			return next.Covers(old) || (old.IsProvisional() && old.First == next.First && old.HasSameDirection(next))
-		}), next)
-	}
-	slices.SortStableFunc(stored, func(a, b clock.UncertainRange) int { return cmp.Compare(a.First, b.First) })
-	for len(stored) > maxRangeCount {
-		stored = mergeOldest(stored)
-	}
-	return stored
-}
-
-// mergeOldest replaces two of the three oldest ranges, which have the same direction, by one that covers both.
-func mergeOldest(ranges []clock.UncertainRange) []clock.UncertainRange {
-	removedIndex := 2
-	if ranges[0].HasSameDirection(ranges[1]) {
-		removedIndex = 1
-	}
-	removed := ranges[removedIndex]
-	kept := &ranges[slices.IndexFunc(ranges, removed.HasSameDirection)]
-	kept.Since = min(kept.Since, removed.Since)
-	kept.Last = max(kept.Last, removed.Last)
-	kept.Until = max(cmp.Or(kept.Until, math.MaxInt64), cmp.Or(removed.Until, math.MaxInt64))
-	if removed.Offset.Abs() > kept.Offset.Abs() {
-		kept.Offset = removed.Offset
-	}
-	return slices.Delete(ranges, removedIndex, removedIndex+1)
-}
-
-func isCovered(ranges []clock.UncertainRange, candidate clock.UncertainRange) bool {
-	return slices.ContainsFunc(ranges, func(other clock.UncertainRange) bool { return other.Covers(candidate) })
-}
-
-// AreCovered reports whether candidates add nothing to ranges.
-func AreCovered(ranges, candidates []clock.UncertainRange) bool {
-	return !slices.ContainsFunc(candidates, func(candidate clock.UncertainRange) bool { return !isCovered(ranges, candidate) })
 }

@@ -7,21 +7,14 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/formatgate"
+	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
 const (
-	writeConcurrency = 64
-	// writeGracePeriod is for how long other tenants wait for the write of a record.
-	writeGracePeriod = 500 * time.Millisecond
-	// failureRetryDelay applies to a record that cannot be read, and outageRetryDelay after any other error.
-	outageRetryDelay  = 250 * time.Millisecond
-	failureRetryDelay = time.Minute
 	// tenantLifetime is for how long after its last commit a tenant is remembered, in case a jump is reverted.
 	tenantLifetime = 30 * 24 * time.Hour
 	// fullScanInterval is how often tenants are examined although no range has changed.
@@ -33,34 +26,34 @@ type Clock interface {
 	Now() chain.Time
 	BoundError() clock.ErrorBound
 	HasUncheckedStep() bool
+	IsCheckedSince(startTime time.Time) bool
 	ObserveReplica(replicaTime chain.Time)
 	WatchAnswers() (answeredAt time.Time, nextAnswer <-chan struct{})
 	MeasureSetback() time.Duration
 	ListUncertainRanges() []clock.UncertainRange
 }
 
-// Recorder writes a node's uncertain ranges to the records of the tenants that
-// committed in them, wherever those are owned by then. It is safe for concurrent use.
+// Recorder assigns a node's uncertain ranges to the tenants that committed in them,
+// wherever those are owned by then. It is safe for concurrent use.
 type Recorder struct {
 	Clock
-	// Node, if set, gets a record of its own, and FormatGate is that of its cluster. Both are set before the first use.
+	// Node is the node's id, and FormatGate is that of its cluster. Both are set before the first use.
 	Node       string
 	FormatGate *formatgate.Gate
-	// OnStored, if set, is called after each write of a record. The ranges count as stored only once it has succeeded.
-	OnStored atomic.Pointer[CopyFunc]
 
-	store      objectstore.Store
-	writeLimit *semaphore.Weighted
-	copyLimit  *semaphore.Weighted
+	store objectstore.Store
+	// lastComplete is the last moment at which every range was stored.
+	lastComplete atomic.Pointer[moment]
 
 	mutex   sync.Mutex
 	tenants map[chain.TenantID]*tenantTimes
 	// changed lists the tenants whose isChanged is set.
 	changed []*tenantTimes
-	// scanCount counts the calls of startWrites. The last that examined every tenant saw scannedRanges at scannedAt.
-	scanCount     uint64
+	// The last call of ListUnstored that examined every tenant saw scannedRanges at scannedAt.
 	scannedRanges []clock.UncertainRange
 	scannedAt     time.Time
+	// recordedWriterRanges is what WriteRecords has last added to the node's record.
+	recordedWriterRanges []clock.UncertainRange
 }
 
 // tenantTimes is what the node's clock has to do with one tenant.
@@ -73,35 +66,11 @@ type tenantTimes struct {
 	stored    []clock.UncertainRange
 	isChanged bool
 	changedAt time.Time
-	// storedScanCount is the Recorder's scanCount through which readers find every range.
-	storedScanCount uint64
-	// unstoredSince is zero while the record has every range.
-	unstoredSince time.Time
-	// writeDone is closed at the end of the write in progress, and is nil without one.
-	writeDone chan struct{}
-	// unreadableAt is when a write last found that every reader of the record fails.
-	unreadableAt time.Time
-	// inFallback has the ranges that were written to the fallback, or by a sealer to the manifest.
-	inFallback []clock.UncertainRange
 }
 
 // NewRecorder returns a Recorder of the ranges of nodeClock.
 func NewRecorder(store objectstore.Store, nodeClock Clock) *Recorder {
-	return &Recorder{
-		store: store, Clock: nodeClock, writeLimit: semaphore.NewWeighted(writeConcurrency), tenants: map[chain.TenantID]*tenantTimes{},
-		copyLimit: semaphore.NewWeighted(writeConcurrency),
-	}
-}
-
-// ListUncertainRanges returns the ranges of the Clock, without the fields that a node of the cluster would refuse.
-func (r *Recorder) ListUncertainRanges() []clock.UncertainRange {
-	ranges := r.Clock.ListUncertainRanges()
-	if !r.FormatGate.Allows(formatgate.SafeguardFormat) {
-		for index := range ranges {
-			ranges[index].Since = 0
-		}
-	}
-	return ranges
+	return &Recorder{store: store, Clock: nodeClock, tenants: map[chain.TenantID]*tenantTimes{}}
 }
 
 // ObserveCommit notes that a commit of tenant got commitTime when the node's clock read now.
@@ -153,34 +122,92 @@ func (r *Recorder) markChanged(tenant chain.TenantID, commitTime chain.Time) *te
 	return times
 }
 
-// addHeld leaves room for the commit times that follow last, a nanosecond apart.
 func (t *tenantTimes) addHeld(first, last chain.Time, offset time.Duration) {
-	held := clock.UncertainRange{First: first, Last: last, Offset: offset, Until: last.Add(max(offset, 0))}
-	if !isCovered(t.held, held) {
-		held.Last, held.Until = held.Last.Add(clock.Resolution), held.Until.Add(clock.Resolution)
-		t.held = mergeRanges(t.held, []clock.UncertainRange{held})
-	}
+	t.held = addBoundedRange(t.held, first, last, offset)
 }
 
-// listUnstored returns the ranges that contain a commit of the tenant which its record does not cover.
+// addBoundedRange adds a final range to ranges. It leaves room for the commit times that follow last, a nanosecond apart.
+func addBoundedRange(ranges []clock.UncertainRange, first, last chain.Time, offset time.Duration) []clock.UncertainRange {
+	added := clock.UncertainRange{First: first, Last: last, Offset: offset, Until: last.Add(max(offset, 0))}
+	if offset == 0 || added.IsCoveredBy(ranges) {
+		return ranges
+	}
+	added.Last, added.Until = added.Last.Add(clock.Resolution), added.Until.Add(clock.Resolution)
+	return clock.MergeRanges(ranges, []clock.UncertainRange{added})
+}
+
+// listUnstored returns the ranges that contain a commit of the tenant which the stored ones do not cover.
 func (t *tenantTimes) listUnstored(nodeRanges []clock.UncertainRange) []clock.UncertainRange {
 	return slices.DeleteFunc(slices.Concat(nodeRanges, t.held), func(uncertain clock.UncertainRange) bool {
 		if (timeSpan{t.first, t.last}).excludesRange(uncertain) {
 			return true
 		}
 		uncertain.Last = min(uncertain.Last, t.last)
-		return isCovered(t.stored, uncertain)
+		return uncertain.IsCoveredBy(t.stored)
 	})
 }
 
-// NeedsFlush reports whether the stored ranges may not cover the commits of tenant so far.
-// Like FlushRanges, it passes over a record that no reader can use.
-func (r *Recorder) NeedsFlush(tenant chain.TenantID) bool {
+// ListUnstoredOf is ListUnstored for one tenant. isComplete is false while an answer of the store may add a range.
+func (r *Recorder) ListUnstoredOf(tenant chain.TenantID) (ranges []clock.UncertainRange, isComplete bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	times := r.tenants[tenant]
-	return times != nil && !times.isUnreadable() &&
-		(r.HasUncheckedStep() || len(times.listUnstored(r.ListUncertainRanges())) > 0)
+	if times == nil {
+		return nil, true
+	}
+	isComplete = !r.HasUncheckedStep()
+	return times.listUnstored(r.ListUncertainRanges()), isComplete
 }
 
-func (t *tenantTimes) isUnreadable() bool { return time.Since(t.unreadableAt) < failureRetryDelay }
+// ListUnstored returns the ranges of every commit so far, except those that MarkStored has got.
+func (r *Recorder) ListUnstored() pack.TenantRanges {
+	start := &moment{r.Now(), time.Now()}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	unstored, nodeRanges := pack.TenantRanges{}, r.ListUncertainRanges()
+	for _, times := range r.takeCandidates(nodeRanges) {
+		times.isChanged = false
+		if ranges := times.listUnstored(nodeRanges); len(ranges) > 0 {
+			unstored[times.id] = ranges
+			r.markChanged(times.id, times.last)
+		}
+	}
+	if len(unstored) > 0 {
+		return unstored
+	}
+	r.lastComplete.Store(start)
+	return nil
+}
+
+// takeCandidates returns the tenants that may have unstored ranges. It requires the mutex.
+func (r *Recorder) takeCandidates(nodeRanges []clock.UncertainRange) []*tenantTimes {
+	candidates := r.changed
+	r.changed = nil
+	if !slices.Equal(nodeRanges, r.scannedRanges) || time.Since(r.scannedAt) > fullScanInterval {
+		r.scannedRanges, r.scannedAt, candidates = nodeRanges, time.Now(), nil
+		for id, times := range r.tenants {
+			if candidates = append(candidates, times); time.Since(times.changedAt) > tenantLifetime {
+				delete(r.tenants, id)
+			}
+		}
+	}
+	return candidates
+}
+
+// MarkStored states that the store has stored, a result of ListUnstored.
+func (r *Recorder) MarkStored(stored pack.TenantRanges) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for id, ranges := range stored {
+		if times := r.tenants[id]; times != nil {
+			times.stored = clock.MergeRanges(times.stored, ranges)
+		}
+	}
+}
+
+// ListWriterRanges returns pack.Times.Writer for a pack that leaves the times after closedTime open.
+func (r *Recorder) ListWriterRanges(closedTime chain.Time) []clock.UncertainRange {
+	return slices.DeleteFunc(r.ListUncertainRanges(), func(uncertain clock.UncertainRange) bool {
+		return uncertain.Offset > 0 || uncertain.Last <= closedTime
+	})
+}

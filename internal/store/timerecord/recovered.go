@@ -4,28 +4,25 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/failure"
-	"bilberry.dev/bilberry/internal/base/formatgate"
+	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
 // RecoveredCommits holds the last commits of a log, whose writer may have stopped before it stored their ranges.
 // A writer learns of a pause only after its first commits, so the error bound of one commit applies to all.
 type RecoveredCommits struct {
-	// Log, if not nil, allows writes of the manifests that name its stream.
-	Log *RecoveringLog
-
 	spans map[chain.TenantID]timeSpan
 	bound clock.ErrorBound
 	// firstBehindTime is the first commit time whose bound had a Behind, or zero.
 	firstBehindTime chain.Time
+	// unchecked has the commits that no reading of the store's clock is known to have followed.
+	unchecked map[chain.TenantID]timeSpan
 	// writerRanges are those in the record of the writer's node.
 	writerRanges []clock.UncertainRange
 }
@@ -36,12 +33,22 @@ func (s timeSpan) excludesRange(uncertain clock.UncertainRange) bool {
 	return uncertain.Last < s.first || uncertain.First > s.last
 }
 
-// AddCommits adds the commits of tenant with times from first through last. Calls are in the order of the log.
+// AddCommits adds the commits of tenant with times from first through last.
 func (c *RecoveredCommits) AddCommits(tenant chain.TenantID, first, last chain.Time) {
-	if c.spans == nil {
-		c.spans = map[chain.TenantID]timeSpan{}
+	c.spans = extendSpan(c.spans, tenant, first, last)
+}
+
+// AddUncheckedCommits states that the writer may not have noticed a pause before the commits of tenant from first through last.
+func (c *RecoveredCommits) AddUncheckedCommits(tenant chain.TenantID, first, last chain.Time) {
+	c.unchecked = extendSpan(c.unchecked, tenant, first, last)
+}
+
+func extendSpan(spans map[chain.TenantID]timeSpan, tenant chain.TenantID, first, last chain.Time) map[chain.TenantID]timeSpan {
+	if spans == nil {
+		spans = map[chain.TenantID]timeSpan{}
 	}
-	c.spans[tenant] = timeSpan{cmp.Or(c.spans[tenant].first, first), max(c.spans[tenant].last, last)}
+	spans[tenant] = timeSpan{min(cmp.Or(spans[tenant].first, first), first), max(spans[tenant].last, last)}
+	return spans
 }
 
 // AddErrorBound adds the bound that the writer logged with commitTime.
@@ -61,7 +68,7 @@ func (c *RecoveredCommits) boundLag(now chain.Time, nodeRanges []clock.Uncertain
 	return min(c.bound.Behind, max(0, time.Duration(now-c.firstBehindTime)+clock.Resolution))
 }
 
-// ReadWriterRanges adds the ranges of node, the writer of the log, to recovered. If its packs omitted a tenant,
+// ReadWriterRanges adds the ranges of node, the writer of the log, to recovered. If packs of format 4 omitted a tenant,
 // they may have shipped every log entry with an error bound, but only after the node's record had the ranges.
 func (r *Recorder) ReadWriterRanges(ctx context.Context, recovered *RecoveredCommits, node string) (err error) {
 	if recovered.writerRanges, err = ReadRanges(ctx, r.store, GetNodeRecordID(node)); failsEveryReader(err) {
@@ -73,38 +80,37 @@ func (r *Recorder) ReadWriterRanges(ctx context.Context, recovered *RecoveredCom
 	return err
 }
 
-// StoreRecovered is FlushRanges that also stores the ranges of recovered. It sends no request while the clocks agree.
-// It copies them to the manifests too, which also replaces a record that cannot be written.
-func (r *Recorder) StoreRecovered(ctx context.Context, recovered RecoveredCommits) {
+// ListRecoveredRanges returns the ranges that follow from the writer's error bounds and from this node's clock.
+// A range that this node finds later, and the final version of a provisional one, come from ListUnstored.
+func (r *Recorder) ListRecoveredRanges(recovered RecoveredCommits) pack.TenantRanges {
 	nodeRanges := r.ListUncertainRanges()
 	// A pause that stopped the writer's wall clock may have stopped this node's too.
 	lag := max(recovered.boundLag(r.Now(), nodeRanges), r.BoundError().Behind)
-	if len(recovered.spans) == 0 || lag == 0 && recovered.bound.Ahead == 0 && len(nodeRanges)+len(recovered.writerRanges) == 0 {
-		return
-	}
-	var copies []*manifestCopy
+	result := pack.TenantRanges{}
 	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	for tenant, span := range recovered.spans {
-		times := r.markChanged(tenant, span.last)
-		times.first = min(times.first, span.first)
+		ranges := clock.MergeRanges(nil, slices.DeleteFunc(slices.Concat(recovered.writerRanges, nodeRanges), span.excludesRange))
 		for _, offset := range []time.Duration{-recovered.bound.Ahead, lag} {
-			if offset != 0 {
-				times.addHeld(span.first, span.last, offset)
-			}
+			ranges = addBoundedRange(ranges, span.first, span.last, offset)
 		}
-		times.held = mergeRanges(times.held, slices.DeleteFunc(slices.Clone(recovered.writerRanges), span.excludesRange))
-		// Ranges that this process has stored in the record may lack their copy too.
-		if ranges := slices.DeleteFunc(slices.Concat(nodeRanges, times.held), span.excludesRange); len(ranges) > 0 {
-			copies = append(copies, &manifestCopy{times: times, ranges: mergeRanges(ranges, times.listUnstored(nodeRanges))})
+		if len(ranges) > 0 {
+			times := r.markChanged(tenant, span.last)
+			times.first, result[tenant] = min(times.first, span.first), ranges
 		}
 	}
-	r.mutex.Unlock()
-	var copying sync.WaitGroup
-	defer copying.Wait()
-	flushCtx, endFlush := context.WithCancel(ctx)
-	defer endFlush()
-	if recovered.Log != nil && r.FormatGate.Allows(formatgate.TimeCopyFormat) {
-		copying.Go(func() { r.copyUntilFlushed(ctx, flushCtx, *recovered.Log, copies) })
+	return result
+}
+
+// BoundUncheckedCommits returns a range for each tenant with an unchecked commit that evidence does not check either.
+// Such a commit was really made at any time until now, because a pause before a commit looks like a downtime after it.
+func (r *Recorder) BoundUncheckedCommits(recovered RecoveredCommits, evidence ClockEvidence) pack.TenantRanges {
+	latestTime, result := r.Now().Add(r.BoundError().Behind), pack.TenantRanges{}
+	for tenant, span := range recovered.unchecked {
+		first, isUnchecked := evidence.findFirstUnchecked(span)
+		if lag := time.Duration(latestTime - first); isUnchecked && lag > clock.Resolution {
+			result[tenant] = []clock.UncertainRange{{First: first, Last: span.last, Offset: lag, Until: latestTime}}
+		}
 	}
-	r.FlushRanges(ctx, append(slices.Collect(maps.Keys(recovered.spans)), GetNodeRecordID(r.Node))...)
+	return result
 }

@@ -11,14 +11,13 @@ import (
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
-// GetWitnessKey returns the key of a third copy of the record of tenant, which is written after the register.
+// GetWitnessKey returns the key of a third copy of the record of tenant, which formats 3 and 4 write after the register.
 // Most tenants have no record, so without it a lost or rolled-back register would state that every time is certain.
 func GetWitnessKey(tenant chain.TenantID) string { return "time-witnesses/" + tenant.String() }
 
 // witness is what a read found at GetWitnessKey. It is zero for an absent object.
 type witness struct {
 	ranges []clock.UncertainRange
-	etag   string
 	// damage is set if the object exists but is invalid or unreadable.
 	damage error
 }
@@ -26,26 +25,19 @@ type witness struct {
 func readWitness(ctx context.Context, store objectstore.Store, tenant chain.TenantID) (witness, error) {
 	var ranges []clock.UncertainRange
 	key := GetWitnessKey(tenant)
-	object, err := objectstore.GetValidated(ctx, store, key, func(data []byte) (err error) {
+	_, err := objectstore.GetValidated(ctx, store, key, func(data []byte) (err error) {
 		ranges, err = DecodeRanges(data)
 		return err
 	})
 	switch {
 	case err == nil:
-		return witness{ranges: ranges, etag: object.ETag}, nil
+		return witness{ranges: ranges}, nil
 	case failure.CodeOf(err) == failure.ObjectMissing:
 		return witness{}, nil
 	case errors.Is(err, objectstore.ErrUnreadable):
-		etag, etagErr := objectstore.ReadETag(ctx, store, key)
-		return witness{etag: etag, damage: failure.NewCorrupt(key, err)}, etagErr
+		return witness{damage: failure.NewCorrupt(key, err)}, nil
 	case failure.IsDamage(err):
-		return witness{etag: object.ETag, damage: err}, nil
+		return witness{damage: err}, nil
 	}
 	return witness{}, fmt.Errorf("read %s: %w", key, err)
-}
-
-// replace stores data on condition that the object is still w, so that a delayed request replaces no later witness.
-func (w witness) replace(ctx context.Context, store objectstore.Store, tenant chain.TenantID, data []byte) error {
-	_, err := store.Put(ctx, GetWitnessKey(tenant), data, objectstore.PutOptions{IfAbsent: w.etag == "", IfMatch: w.etag})
-	return err
 }

@@ -101,7 +101,7 @@ func (r *recorder) cloneHistory() history.History {
 	h := r.history
 	return history.History{
 		Calls: slices.Clone(h.Calls), Damages: slices.Clone(h.Damages), ClockFaults: slices.Clone(h.ClockFaults),
-		DiskFaults: slices.Clone(h.DiskFaults), Retentions: maps.Clone(h.Retentions),
+		DiskFaults: slices.Clone(h.DiskFaults), Retentions: maps.Clone(h.Retentions), Downtimes: slices.Clone(h.Downtimes),
 	}
 }
 

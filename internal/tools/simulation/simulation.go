@@ -105,6 +105,7 @@ func Run(ctx context.Context, seed uint64, output io.Writer) Result {
 		StoreHooks:        emulator.Hooks{OnRequest: r.beforeStoreRequest, BeforeReplace: r.beforeReplace},
 		BeforeFileCall:    r.beforeFileCall,
 		AfterStoreRequest: r.afterStoreRequest,
+		OnProcessChange:   r.recordProcessChange,
 		MaxWastedLogBytes: r.plan.maxWastedLogBytes,
 	})
 	if err != nil {

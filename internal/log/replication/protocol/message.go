@@ -82,8 +82,9 @@ type Message struct {
 	// of bytes below Start that the copy should keep, since their pieces are not compacted.
 	Synced uint64
 	Proofs Proofs
-	// Time, in KindStatus, is the time of the sender, or zero. Earlier releases read it as Frames, and ignore those.
-	Time   chain.Time
+	// Time, in KindAppend, KindStatus and the reply to KindFence, is the time of the sender, or zero.
+	Time chain.Time
+	// Frames, in the reply to KindFence, is what the sender knows of the owner's clock, or empty.
 	Frames []byte
 }
 

@@ -136,6 +136,10 @@ var invalidHistories = map[Check]map[string]func(*fixture){
 			f.addFault(history.ClassExternal, "partition")
 			setFailure(f.addTimestampAnswer(getCommitTime(2), 2), history.Refused, history.CodeTimestampUncertain)
 		},
+		"a time is uncertain after the crash of one node": func(f *fixture) {
+			f.addFault(history.ClassProcess, "kill").Node = "node-1"
+			setFailure(f.addTimestampAnswer(getCommitTime(2), 2), history.Refused, history.CodeTimestampUncertain)
+		},
 		"a retained txid has expired": func(f *fixture) {
 			setFailure(f.addReceipt(history.KindDownload, 1), history.Refused, history.CodePointExpired)
 		},

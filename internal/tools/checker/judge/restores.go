@@ -58,6 +58,21 @@ func (t *tenant) mayBeAbsent(event *history.Event) bool {
 // clockFaultPattern matches the external faults that can move or stop a clock. Local nodes share one.
 var clockFaultPattern = regexp.MustCompile(`clock|pause|suspend`)
 
+var crashPattern = regexp.MustCompile(`kill|power|crash|_disk`)
+
+// hasCrashOfSeveralNodes reports whether an owner and a replica of its log may have been down together before event ended.
+func (t *tenant) hasCrashOfSeveralNodes(event *history.Event) bool {
+	crashes := slices.DeleteFunc(slices.Clone(t.byKind[history.KindFault]), func(fault *history.Event) bool {
+		return fault.Start > event.End || !crashPattern.MatchString(fault.Name)
+	})
+	return slices.ContainsFunc(crashes, func(crash *history.Event) bool {
+		// A fault without a node concerns all, and the end of an external one is unknown.
+		return crash.Node == "" || slices.ContainsFunc(crashes, func(other *history.Event) bool {
+			return other.Node != crash.Node && (other.Overlaps(crash) || other.FaultClass == history.ClassExternal)
+		})
+	})
+}
+
 func (t *tenant) isFailureAllowed(event *history.Event, isPublished bool) bool {
 	switch code := event.GetErrorCode(); {
 	case isDamageFailure(event), code == history.CodeTenantNotFound:
@@ -67,7 +82,7 @@ func (t *tenant) isFailureAllowed(event *history.Event, isPublished bool) bool {
 	case code == history.CodeTimestampUncertain:
 		return slices.ContainsFunc(t.byKind[history.KindFault], func(fault *history.Event) bool {
 			return fault.FaultClass == history.ClassExternal && clockFaultPattern.MatchString(fault.Name)
-		})
+		}) || t.hasCrashOfSeveralNodes(event)
 	case code == history.CodePointExpired:
 		return event.Point.Timestamp != nil && event.Point.Timestamp.Before(t.findCreationTime())
 	case event.Kind != history.KindRestore:

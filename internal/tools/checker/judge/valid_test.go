@@ -56,6 +56,10 @@ var validHistories = map[string]func(*fixture){
 		f.addFault(history.ClassExternal, "clock_step")
 		setFailure(f.addTimestampAnswer(getCommitTime(2), 2), history.Refused, history.CodeTimestampUncertain)
 	},
+	"a time is uncertain after the crash of every node": func(f *fixture) {
+		f.addFault(history.ClassProcess, "kill_all")
+		setFailure(f.addTimestampAnswer(getCommitTime(2), 2), history.Refused, history.CodeTimestampUncertain)
+	},
 	"a pack is lost after a move": func(f *fixture) {
 		f.addEvent(history.KindMove)
 		f.addClusterEvent(history.KindDamage).Key = packKey

@@ -54,6 +54,8 @@ type Options struct {
 	BeforeFileCall func(*Machine, memfs.Call) error
 	// AfterStoreRequest follows each store request of a node, before the node gets the response.
 	AfterStoreRequest func(machine *Machine, method, path string)
+	// OnProcessChange, if not nil, follows the start and the end of each process.
+	OnProcessChange func(machine *Machine, isRunning bool)
 	// AfterStoreResponse, if not nil, follows AfterStoreRequest for a request that has a response.
 	AfterStoreResponse func(machine *Machine, method, path string, status int)
 }

@@ -43,8 +43,10 @@ func (m *Machine) startProcess(ctx context.Context, number int, settings config.
 		options.Trace.Mute(source)
 		files.Kill()
 		endpoint.Close()
+		m.reportProcessChange(false)
 		endLifetime()
 	})
+	m.reportProcessChange(true)
 	environment := node.Environment{
 		// A seed must not depend on the machine that runs it.
 		Capacities:     resource.Capacities{CPUs: 4, MemoryBytes: 8 << 30, Descriptors: cmp.Or(m.cluster.options.Descriptors, 1<<16)},
@@ -66,6 +68,12 @@ func (m *Machine) startProcess(ctx context.Context, number int, settings config.
 		})
 	})
 	return p
+}
+
+func (m *Machine) reportProcessChange(isRunning bool) {
+	if onChange := m.cluster.options.OnProcessChange; onChange != nil {
+		onChange(m, isRunning)
+	}
 }
 
 // GetExitError returns the error with which the last process that started has exited by itself, or nil.

@@ -249,8 +249,15 @@ type History struct {
 	DiskFaults []DiskFault
 	// ClockFaults are the times of clock steps and suspensions, in order.
 	ClockFaults []time.Time
+	Downtimes   []Downtime
 	// Retentions holds the setting of the node that created each tenant.
 	Retentions map[chain.TenantID]time.Duration
+}
+
+// Downtime lasts from the end of a process until the next one starts on its machine. End is zero until then.
+type Downtime struct {
+	Machine    string
+	Start, End time.Time
 }
 
 // Violation is a broken promise. Kind is a stable name for the rule.

@@ -210,6 +210,18 @@ func TestRules(t *testing.T) {
 		"a timestamp is uncertain although every clock is right": {func(b *builder) {
 			b.addUncertainTime(1, 2)
 		}, []string{"false_uncertainty"}},
+		"a timestamp is uncertain after the crash of one node": {func(b *builder) {
+			b.Downtimes = []history.Downtime{{Machine: "a", Start: b.now}}
+			b.addUncertainTime(1, 2)
+		}, []string{"false_uncertainty"}},
+		"a timestamp is uncertain after the crash of two nodes": {func(b *builder) {
+			b.Downtimes = []history.Downtime{{Machine: "a", Start: b.now}, {Machine: "b", Start: b.now}}
+			b.addUncertainTime(1, 2)
+		}, nil},
+		"a timestamp is uncertain although one of two crashes preceded its commits": {func(b *builder) {
+			b.Downtimes = []history.Downtime{{Machine: "a", Start: b.now}, {Machine: "b", End: b.Calls[0].End}}
+			b.addUncertainTime(1, 2)
+		}, []string{"false_uncertainty"}},
 		"a timestamp is uncertain after a clock fault": {func(b *builder) {
 			b.ClockFaults = []time.Time{b.now}
 			b.addUncertainTime(1, 2)

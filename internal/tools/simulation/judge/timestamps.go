@@ -86,10 +86,10 @@ func (j *Judge) checkTrueTime(t *tenant, call *history.Call, first, last chain.T
 	}
 }
 
-// checkUncertainTimestamp checks that only a clock fault causes that refusal, and that its candidates are right.
+// checkUncertainTimestamp checks that only a clock fault or the crash of several log copies causes that refusal, and that its candidates are right.
 func (j *Judge) checkUncertainTimestamp(t *tenant, call *history.Call) {
-	if !j.hasClockFault(call.End) {
-		j.report("false_uncertainty", "no clock was wrong: %s", call)
+	if !j.hasClockFault(call.End) && !j.mayLackClockEvidence(t, call) {
+		j.report("false_uncertainty", "no clock was wrong, and a log replica survived: %s", call)
 	}
 	if call.Err.FromTxid != nil {
 		// Only a reader of the store cannot know the last commit.
@@ -98,6 +98,29 @@ func (j *Judge) checkUncertainTimestamp(t *tenant, call *history.Call) {
 		}
 		j.checkTrueTime(t, call, *call.Err.FromTxid, *cmp.Or(call.Err.ToTxid, new(chain.Txid(math.MaxUint64))))
 	}
+}
+
+// mayLackClockEvidence reports whether two machines were down around the commits that call leaves in doubt: after the
+// last write that it takes for certain, and before the first write after its candidates.
+func (j *Judge) mayLackClockEvidence(t *tenant, call *history.Call) bool {
+	var start time.Time
+	end := call.End
+	for _, observed := range t.heads {
+		switch write := observed.call; {
+		case write.Kind != history.Write:
+		case call.Err.FromTxid != nil && observed.txid <= *call.Err.FromTxid && write.Start.After(start):
+			start = write.Start
+		case call.Err.ToTxid != nil && observed.txid > *call.Err.ToTxid && write.End.Before(end):
+			end = write.End
+		}
+	}
+	machines := map[string]bool{}
+	for _, downtime := range j.history.Downtimes {
+		if downtime.Start.Before(end) && (downtime.End.IsZero() || downtime.End.After(start)) {
+			machines[downtime.Machine] = true
+		}
+	}
+	return len(machines) >= 2
 }
 
 // MayHaveExpired reports whether the retention of the tenant id permits point to be gone at now.

@@ -1,0 +1,38 @@
+package tenant
+
+import (
+	"context"
+
+	"bilberry.dev/bilberry/internal/base/clock"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/cluster"
+)
+
+// addUncertainTimes answers cluster.AddUncertainTimesMethod.
+func (m *Manager) addUncertainTimes(ctx context.Context, request cluster.UncertainTimesRequest) (struct{}, error) {
+	tenant, err := m.Load(ctx, request.Tenant)
+	if err == nil {
+		err = tenant.getBackup().AddUncertainTimes(ctx, request.Ranges)
+	}
+	return struct{}{}, err
+}
+
+// publishUncertainTimes publishes the range of a pause that only the answer to the last pack's upload
+// has shown, so that a reader of the store agrees with the owner. It returns the ranges that stay unpublished.
+func (t *Tenant) publishUncertainTimes(ctx context.Context) ([]clock.UncertainRange, error) {
+	observer := t.host.Log.TimeObserver
+	if observer == nil {
+		return nil, nil
+	}
+	if ranges, isComplete := observer.ListUnstoredOf(t.id); isComplete && len(ranges) == 0 {
+		return nil, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, publicationTimeout)
+	defer cancel()
+	err := t.host.Stream.PublishPack(ctx)
+	ranges, isComplete := observer.ListUnstoredOf(t.id)
+	if err != nil && !isComplete {
+		return nil, failure.Errorf(failure.NotBackedUp, "the store has not checked the commit times of tenant %q: %w", t.name, err)
+	}
+	return ranges, nil
+}
