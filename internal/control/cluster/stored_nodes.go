@@ -38,3 +38,13 @@ func HasNodeOfRecordFormat(ctx context.Context, store objectstore.Store) (bool, 
 	}
 	return false, nil
 }
+
+// ListNodeIDs returns the ids of the nodes that a listing of store finds, removed ones too.
+func ListNodeIDs(ctx context.Context, store objectstore.Store) ([]string, error) {
+	return listNodeIDs(ctx, store)
+}
+
+// ReadOrRebuildRecord returns the record of node, or describes it by its streams if the store has lost that.
+func ReadOrRebuildRecord(ctx context.Context, store objectstore.Store, node string) (Record, error) {
+	return readOrRebuildRecord(ctx, store, node)
+}

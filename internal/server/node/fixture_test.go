@@ -125,6 +125,8 @@ type testNode struct {
 	cancel   context.CancelFunc
 	// transport leads a running node to its store. Replacing it redirects the node's endpoint name.
 	transport atomic.Pointer[http.RoundTripper]
+	// beforeRequest, if set before the start, precedes each request to the store.
+	beforeRequest func(*http.Request)
 	// ended is closed once Run has returned err.
 	ended chan struct{}
 	err   error
@@ -164,6 +166,9 @@ func setStore(store testStore, endpoint string, nodes ...*testNode) {
 func (n *testNode) redirectEndpoint(store testStore) { n.transport.Store(new(store.NewTransport(""))) }
 
 func (n *testNode) RoundTrip(request *http.Request) (*http.Response, error) {
+	if n.beforeRequest != nil {
+		n.beforeRequest(request)
+	}
 	return (*n.transport.Load()).RoundTrip(request)
 }
 

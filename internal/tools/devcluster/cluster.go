@@ -141,10 +141,14 @@ func (c *Cluster) startProcesses(ctx context.Context, options Options) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, baseStartTimeout+time.Duration(len(c.Nodes))*startTimeoutPerNode)
 	defer cancel()
-	for _, processes := range [][]*Process{c.Stores, c.Nodes} {
-		if err := StartAll(ctx, processes); err != nil {
-			return err
-		}
+	if err := StartAll(ctx, c.Stores); err != nil {
+		return err
+	}
+	if err := saved.addEmulatorURL(ctx); err != nil {
+		return err
+	}
+	if err := StartAll(ctx, c.Nodes); err != nil {
+		return err
 	}
 	if len(c.Stores) > 0 {
 		c.Emulator = &emulator.Client{Endpoints: saved.listEndpoints()}
