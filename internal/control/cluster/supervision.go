@@ -5,8 +5,8 @@ import (
 	"log/slog"
 
 	"bilberry.dev/bilberry/internal/base/chain"
-	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/task"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/log/stream"
 )
@@ -38,7 +38,7 @@ func (s *supervision) isOverdue() bool {
 // that serves. It covers a node whose log replicas did not finish the failover.
 func (f *Failover) WatchSuccessors(ctx context.Context) {
 	var supervisions map[string]*supervision
-	for contextutil.Sleep(ctx, max(f.GetRestartTimeout(), probeTimeout)) {
+	for range task.Repeat(ctx, "supervision", max(f.GetRestartTimeout(), probeTimeout)) {
 		previous := supervisions
 		supervisions = map[string]*supervision{}
 		for _, node := range f.Membership.getRing()[1:] {

@@ -37,6 +37,7 @@ func TestOwnersPreemptAndOvertakeStandbys(t *testing.T) {
 		startHydration(t, queue, 60<<30, false, started)
 		time.Sleep(time.Hour)
 		require.Equal(t, []int64{1 << 30, 9 << 30, 60 << 30, 1 << 30}, []int64{<-started, <-started, <-started, <-started})
+		synctest.Wait() // It orders the last hydration before this read.
 		require.Equal(t, newHydrationQueue(0).freeBytes, queue.freeBytes)
 	})
 }
