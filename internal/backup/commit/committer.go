@@ -126,7 +126,8 @@ func (c *Committer) Update(ctx context.Context, change func(*manifest.Manifest) 
 func (c *Committer) PrepareSwap(ctx context.Context) {
 	if c.isPreparing.CompareAndSwap(false, true) {
 		defer c.isPreparing.Store(false)
-		c.prepared.Store(catalog.RereadForSwap(ctx, c.tenant.Store, c.Current()))
+		stored, _, _ := catalog.RereadForSwap(ctx, c.tenant.Store, c.Current()) // Without a result, the swap reads.
+		c.prepared.Store(stored)
 	}
 }
 

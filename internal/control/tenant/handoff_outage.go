@@ -17,7 +17,6 @@ import (
 )
 
 // The calls from the source of a move to its target that keep the tenant reachable if either loses the store.
-// A node of an earlier release refuses them, and the move then waits for the store.
 const (
 	// confirmUnloadedMethod succeeds if the tenant has had no owner after the caller.
 	confirmUnloadedMethod peer.Method[attachRequest, struct{}]        = "confirm-unloaded"
@@ -121,7 +120,11 @@ func (m *Manager) confirmUnloaded(ctx context.Context, request attachRequest) (s
 
 // commitHandoff has the effect that a delayed write of the source would have, since it replaces only the same manifest.
 func (m *Manager) commitHandoff(ctx context.Context, request commitHandoffRequest) (struct{}, error) {
-	current, err := catalog.ReadVerifiedForSwap(ctx, m.host.Store, request.Tenant)
+	previous, err := catalog.DecodeHandoff(request.Tenant, request.Previous)
+	if err != nil {
+		return struct{}{}, err
+	}
+	current, err := m.host.rereadManifest(ctx, previous)
 	if err != nil {
 		return struct{}{}, err
 	}
@@ -161,18 +164,27 @@ func (a *arrival) getCommitted() *committedHandoff {
 }
 
 // healManifest returns the stored manifest, or that of a committed handoff to this incarnation if the store fails or has lost it.
-func (e *executor) healManifest(ctx context.Context) (*catalog.Verified, error) {
-	readCtx := ctx
-	if e.arrival.Load().getCommitted() != nil {
-		var cancel context.CancelFunc
-		readCtx, cancel = context.WithTimeout(ctx, arrivalReadTimeout)
+func (e *executor) healManifest(ctx context.Context) (current *catalog.Verified, err error) {
+	if handoff := e.arrival.Load().getCommitted(); handoff != nil {
+		readCtx, cancel := context.WithTimeout(ctx, arrivalReadTimeout)
 		defer cancel()
+		current, err = e.host.rereadManifest(readCtx, handoff.manifest)
+	} else {
+		current, err = e.host.healOrRecreateManifest(ctx, e.id)
 	}
-	current, err := e.host.healOrRecreateManifest(readCtx, e.id)
 	if handoff := e.arrival.Load().getCommitted(); handoff != nil && isStoreFailure(err) && ctx.Err() == nil {
 		return handoff.manifest, nil
 	} else if handoff != nil && failure.IsDamage(err) {
 		return e.host.replaceLostManifest(ctx, handoff.manifest, err)
+	}
+	return current, err
+}
+
+// rereadManifest is catalog.ReadVerifiedForSwap, in fewer round trips if the store has known or a later version.
+func (h *host) rereadManifest(ctx context.Context, known *catalog.Verified) (*catalog.Verified, error) {
+	current, outdated, err := catalog.RereadForSwap(ctx, h.Store, known)
+	if outdated != nil {
+		return catalog.ReadVerifiedForSwap(ctx, h.Store, known.Manifest.Tenant)
 	}
 	return current, err
 }

@@ -68,16 +68,15 @@ func CheckNotRolledBack(ctx context.Context, store objectstore.Store, current *S
 	return cmp.Or(err, boundErr)
 }
 
-// Reread is ReadVerified for the running owner of known, whose own version takes the place of the markers and bounds.
+// Reread is ReadVerified for the owner of known, or the target of its move. That version takes the place of the markers and bounds.
 // If the store has a fence or an earlier version, Reread returns that as outdated, and current is nil.
 func Reread(ctx context.Context, store objectstore.Store, known *Verified) (current *Verified, outdated *Stored, _ error) {
 	return reread(ctx, store, known, register.Heal)
 }
 
-// RereadForSwap is Reread, and saves a read like ReadVerifiedForSwap. It returns nil instead of an error or an outdated manifest.
-func RereadForSwap(ctx context.Context, store objectstore.Store, known *Verified) *Verified {
-	current, _, _ := reread(ctx, store, known, register.HealForSwap) // The swap then reads, and reports the error.
-	return current
+// RereadForSwap is Reread, and saves a read like ReadVerifiedForSwap.
+func RereadForSwap(ctx context.Context, store objectstore.Store, known *Verified) (current *Verified, outdated *Stored, _ error) {
+	return reread(ctx, store, known, register.HealForSwap)
 }
 
 func reread(ctx context.Context, store objectstore.Store, known *Verified, heal healFunc) (current *Verified, outdated *Stored, _ error) {
@@ -89,7 +88,7 @@ func reread(ctx context.Context, store objectstore.Store, known *Verified, heal 
 	return current, nil, err
 }
 
-// DecodeHandoff parses the EncodeCopy of a manifest that the former owner of id has just committed.
+// DecodeHandoff parses the EncodeCopy of the manifest that the running owner of id sends in a move.
 func DecodeHandoff(id chain.TenantID, encoded []byte) (*Verified, error) {
 	return markVerified(DecodeManifestCopy(id, encoded))
 }
