@@ -73,6 +73,8 @@ Reviews and runs: [Review of the log, the stream and the accepted loss](review-l
 - [Store errors, start-up checks and versioned buckets](store-errors-and-versioning.md)
 - [Binding peers and disks to one store location](store-location.md)
 - [When a cluster starts to write format 2](format-gate.md)
+- [An upgrade floor at format 4](upgrade-floor.md), and [assumption A5](assumption-a5.md)
+- [One verified manifest read](verified-manifest-read.md)
 - [Telling an unreadable object from an outage](unreadable-objects.md)
 - [Checking data when records are stale, unreadable or lost](lost-records.md)
 - [Listing tenants after many deletions](listing-markers.md)

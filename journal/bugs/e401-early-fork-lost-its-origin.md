@@ -18,3 +18,5 @@
 The manifest's `owner.start` keeps the origin's txid and checksum until the first move, but no tenant. The source's history at that txid had expired too, and a sibling fork has the same position. The audit record names the source without its id, is on one disk, and may be rotated away. A name can be reused, and a reset from the wrong tenant would disclose that tenant's data. So nothing that the service can trust holds the origin.
 
 **Test.** `internal/backup/fork_origin_test.go`, which has the expected failure too.
+
+**Closed** with the [upgrade floor](../upgrade-floor.md). The manual describes such a fork as an ordinary tenant. `TestForkWhoseFirstGenerationExpiredBeforeTheUpgradeIsAnOrdinaryTenant` replaces the expected failure.

@@ -13,3 +13,5 @@ Earlier releases need three more rules. Every record has `process_id`, which the
 Still open if an earlier release runs the recovery, and either the owner runs one too or the replacement's disk is a clone. In the first case no code of this release need take part. In the second the owner receives the same messages as after a restart of the member, when it must go on committing even without the store (P6).
 
 **Test.** `member_connection_test.go` in `internal/control/cluster`, and `replacement_test.go` in `internal/log/replication/protocol`, whose case of a cloned disk is expected to fail.
+
+**Closed** with the [upgrade floor](../upgrade-floor.md). No release before format 4 runs beside this one, so every recovery checks the lineage. `replacement.go` and its tests are deleted. Test: `format_floor_test.go`, and `make test-upgrade`.

@@ -11,3 +11,5 @@
 **Still open, and no fix is possible.** That holder may have expired, or the creation may have been aborted for another cause. The store then shows a deleted tenant without commits, a later tenant of the name, and no record. So it does for a real holder that was never written to, such as an import, if its record is lost or its release wrote none, and that one must be listed (C5). A listing that omits the rival's record looks the same.
 
 **Test.** `TestInterruptedCreationIsNotListedAfterItsNameIsReused`, `TestInterruptedCreationOfFormat3IsNotListedAfterItsNameIsReused`. The two runs that look alike are `TestFormerHolderWithoutACommitIsListedAfterTheLossOfItsRecord` and `TestInterruptedCreationOfFormat3IsNotListedWithoutARecordOfItsRival`, which is expected to fail.
+
+**Closed** with the [upgrade floor](../upgrade-floor.md). Both runs are listed with `name_unconfirmed`, which is true of both. `TestInterruptedCreationOfFormat3IsUnconfirmedWithoutARecordOfItsRival` replaces the expected failure.

@@ -13,3 +13,5 @@ The cost, counted and not timed: a GET and a PUT in each revocation, deletion an
 **Still open, and no fix is possible.** An earlier release acknowledges a change, and its owner goes down and the three objects are rolled back before this release loads the tenant. For a revocation or setting, the store and every reachable node then have the same bytes as in a run without the change, in which the failover must succeed (O7). A change of owner in that window may show in another node's stream; reading every stream at each claim was not built.
 
 **Test.** `TestRollbackOfManifestAndWitnessWithinAnOwnershipUndoesNoRevocation`, `TestRollbackAcrossAChangeOfOwnerWithoutAMarkerServesNoOldState`, `TestReturnToEarlierSettingsIsNoRollback`. `TestRollbackBeforeTheFirstLoadUndoesNoRevocationOfAnEarlierRelease` is expected to fail.
+
+**Closed** with the [upgrade floor](../upgrade-floor.md). A load gives such a manifest its witness and bound before the tenant serves. The time before that is [assumption A5](../assumption-a5.md). `TestRollbackAfterTheFirstLoadUndoesNoRevocationOfAnEarlierRelease` replaces the expected failure.
