@@ -103,6 +103,7 @@ Reviews and runs: [Review of compaction, retention, collection and repair](revie
 
 - [Ending the tokens that a revoked token obtained](token-ancestors.md)
 - [Restart, failover and moves](ownership.md)
+- [A name directory instead of two broadcasts](name-directory.md)
 - [Tenant lifecycle](tenant-lifecycle.md)
 - [Retire and collect](retire-and-collect.md)
 - [Lazy open, hydration and standbys](lazy-open-and-standbys.md)

@@ -1,0 +1,53 @@
+# A name directory instead of two broadcasts
+
+## Problem
+
+Two guards asked every node. A creation, fork or unknown name did so in case the store had lost the name, and then read the index and manifests of each node that was late. A route miss did so when the store was slow, at 200 calls a second. The scale study measured 793 peer calls and 6,580 store reads for a creation on 400 nodes, and no creation at all with 200 clients (c6). In a store outage a node could not reach a third to a half of the tenants (g1, g2). The guard still missed a tenant that its silent owner had not published (n1506).
+
+## Design
+
+Package `control/directory`. All of it is in memory, so it adds no stored format.
+
+- **Placement.** A key hashes to one of 4,096 shards, and a shard to three nodes by rendezvous hashing, in different failure domains if the best 36 or so have them. Without that limit, the first node to return in a lost zone would receive every shard.
+- **Members** spread by push-pull gossip: id, URL, failure domain and a generation. Equal digests end an exchange after one small call. A node is marked absent when its supervisor has seen its stream abandoned, or by `node remove`, so there is no second failure detector. It returns by raising its generation.
+- **Registration** follows the lifecycle state. It starts when the name is bound, beside the last PUTs, and the reply waits for two replicas. If two do not answer within 1 s the reply goes out and the calls are retried: the store has decided the name. Each replica has one queue, so entries batch under load. A new generation or replica gets the owner's entries again.
+- **Name and id share a call.** A new id takes its last 12 bits from the hash of the name. Older ids go to up to six nodes.
+- **A route miss** asks one replica. A route that has failed is read from the store, as before, and from two replicas and their owners if the store fails.
+- **A name check** asks two replicas. The manifest of each entry decides, or its owner if the manifest is lost.
+- **Proof after a known loss.** A replica collects its shards from every node, and all lookups of the next 30 s share that. It names a node that is missing and may own tenants, and only that refuses a creation.
+- **Upgrade.** Until the gate allows format 5, every node counts as a possible owner, up to 1,000 calls a second.
+
+## Options
+
+| Option | Result |
+|-|-|
+| Completeness at all times: every owner reports to every replica after each change of members | Not built. It is 160,000 calls on 400 nodes even without tenants, for a fact that only a known loss needs. |
+| A replica reads the index of a silent node whose names it lacks | Not built. It helps only if all three replicas restarted while the owner was silent and the name's objects are lost, and the failover registers those tenants within seconds. |
+| Separate shards for a new name and its id | Three more calls, so 11 in all. |
+| Gossip of whole node records | Not built. A gossiped record lacks `Removed`, which others write. A probe of the gossiped address returns the record anyway. |
+| Gossip only with random known nodes | Failed. With each node knowing one other, 40 and 100 nodes were still in separate groups after 30 s. Each round now also calls a node that gossip has not shown. |
+| The directory alone, with placement unchanged | After a zone's loss, placement still probed the lost machines and read their records: a median of 19 calls and 40 reads in the window of a creation, periodic requests included. Placement now tries absent nodes last. |
+
+## Numbers
+
+Means of 120 operations, 60 at a time, in the simulation, with every request of the cluster meanwhile. Handshakes and the forwarded request itself are not counted.
+
+| Peer calls; store reads | 4 nodes | 40 nodes | 40, one zone lost | 40, with the upgrade's calls to every node and no directory route |
+|-|-|-|-|-|
+| Creation | 6.8; 13.4 | 9.3; 15.6 | 9.4; 14.8 | 49.3; 15.7 |
+| Route miss | 0.2; 0 | 1.9; 0 | 1.6; 0 | 2.0; 4.0 |
+| Fork | 9.9; 22.4 | 18.2; 37.7 | 16.7; 36.4 | 58.1; 41.5 |
+
+On 4 nodes most replicas are the caller itself, and probes are shared. A route miss is one lookup, and the probe that precedes any forwarded request.
+
+150 node processes with 200 clients, one run on a shared machine: 11.0 peer calls and 16.0 store reads for each of 3,671 creations, and no error. The study had 169 and 28. The calls are 2.1 lookups, 3.0 registrations, 5.4 probes and 0.5 others. **That misses the target of 10.** Placement sends three probes, and the entry node probes the owner every 250 ms while it waits for the reply, which took 0.77 s. Fewer probes would delay the abandonment of requests to a silent node, so they stay; a faster creation removes them.
+
+400 directories in one process with a million tenants: 3,926 to 12,342 entries and on average 3.1 MB a node, registrations included. One restart caused 399 registration calls and about 3,600 gossip calls in the cluster.
+
+## Costs
+
+- An idle node makes one gossip call in 10 s, or two while a registered node has never been met.
+- A creation waits up to 1 s for replicas that have just fallen silent, if two of its three have.
+- After a known loss, each node calls every other once in 30 s, for as long as names are looked up.
+- During an upgrade, a silent node of 0.4 protects its names only through cached routes. The reads of its index are gone.
+- The router lost 244 lines and gained 143. The directory has about 1,030, and its adapters about 130.
