@@ -118,7 +118,7 @@ func TestIdleTenantsUseNoGoroutineAndWriteOnlyForVerification(t *testing.T) {
 		}
 		heapBefore, goroutinesBefore := measureUsage()
 		for _, d := range n.databases {
-			current, err := catalog.HealManifest(n.ctx, n.store, d.id)
+			current, err := catalog.ReadVerified(n.ctx, n.store, d.id)
 			require.NoError(t, err)
 			n.service.Adopt(current, d)
 		}

@@ -111,7 +111,7 @@ func (s *Service) Discard(ctx context.Context, id chain.TenantID) (*catalog.Veri
 		}
 		current, err = catalog.FenceManifest(ctx, store, id, s.options.Clock.Now())
 	}
-	if err != nil || !current.Manifest.IsExpired() {
+	if err != nil || !current.Manifest.IsTombstone() {
 		return current, err
 	}
 	if err := current.Manifest.CheckUnderstood(); err != nil {

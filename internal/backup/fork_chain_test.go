@@ -233,7 +233,7 @@ func TestDamageThatAForkReportsIsFoundAmongTheHeldObjectsOfATombstone(t *testing
 		root := n.createGenerations()
 		n.requireFork(root, 2)
 		require.NoError(t, root.tenant.Update(n.ctx, markDeleted))
-		n.advanceClockUntil(func() bool { return root.tenant.Manifest().IsExpired() })
+		n.advanceClockUntil(func() bool { return root.tenant.Manifest().IsTombstone() })
 		n.deleteSnapshot(root.tenant.Manifest().Held[0])
 
 		root.tenant.ReportRestoreDamage(nil)
@@ -249,7 +249,7 @@ func TestScrubOfATombstoneBypassesADamagedHeldSnapshotThroughItsGarbage(t *testi
 		require.NoError(t, root.tenant.Compact(n.ctx))
 		require.NoError(t, root.tenant.SetRetention(n.ctx, time.Second))
 		require.NoError(t, root.tenant.Update(n.ctx, markDeleted))
-		n.advanceClockUntil(func() bool { return root.tenant.Manifest().IsExpired() })
+		n.advanceClockUntil(func() bool { return root.tenant.Manifest().IsTombstone() })
 		n.deleteSnapshot(root.tenant.Manifest().Held[0])
 
 		require.NoError(t, root.tenant.pinMonitor.ScrubHeldObjects(n.ctx))

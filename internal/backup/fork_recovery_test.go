@@ -94,5 +94,5 @@ func (n *node) checkForkAfterReturn(testCase returnCase) {
 	advanceClock(6 * time.Hour)
 	n.requireExactHistory(fork)
 	require.Equal(n.t, testCase.isRootExpired, len(root.tenant.Manifest().Archives) == 0)
-	require.Equal(n.t, testCase.isRootDeleted, root.tenant.Manifest().IsExpired())
+	require.Equal(n.t, testCase.isRootDeleted, root.tenant.Manifest().IsTombstone())
 }

@@ -34,7 +34,7 @@ func runWithHeldSegment(t *testing.T, isExpired bool, test func(n *node, root *d
 		advanceClock(time.Hour)
 		now := chain.Now()
 		advanceClock(time.Duration(scheduler.FindNextRun(root.id, heldScrubPeriod, now)-now) + time.Minute)
-		require.Equal(t, isExpired, root.tenant.Manifest().IsExpired())
+		require.Equal(t, isExpired, root.tenant.Manifest().IsTombstone())
 		test(n, root, root.tenant.Manifest().Held[0].Segments[0].Objects[0].Key)
 	})
 }
@@ -77,7 +77,7 @@ func (n *node) restartWithTombstones() {
 	n.stopAndSeal()
 	n.startIncarnation()
 	for _, d := range n.databases {
-		current, err := catalog.HealManifest(n.ctx, n.store, d.id)
+		current, err := catalog.ReadVerified(n.ctx, n.store, d.id)
 		require.NoError(n.t, err)
 		d.tenant = n.service.Adopt(current, d)
 	}

@@ -136,7 +136,7 @@ func (n *node) failOver() {
 	n.startIncarnation()
 	for _, d := range n.databases {
 		d.eraseLocalState()
-		current, err := catalog.HealManifest(n.ctx, n.store, d.id)
+		current, err := catalog.ReadVerified(n.ctx, n.store, d.id)
 		require.NoError(n.t, err)
 		next := current.Manifest.Clone()
 		next.FormerOwners = append(next.FormerOwners, next.Owner)

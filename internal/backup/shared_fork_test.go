@@ -114,7 +114,7 @@ func TestChainOfSharedForksIsReadAtOnceAndOutlivesItsSources(t *testing.T) {
 		}
 		advanceClock(time.Minute)
 		for _, source := range sources {
-			require.True(t, source.tenant.Manifest().IsExpired())
+			require.True(t, source.tenant.Manifest().IsTombstone())
 		}
 		n.requireExactHistory(leaf)
 
@@ -301,7 +301,7 @@ func TestExpiryKeepsThePathAroundAPinnedSnapshotWithUndetectedDamage(t *testing.
 
 			advanceClock(10 * time.Minute)
 			require.NotEmpty(t, root.tenant.Manifest().Held)
-			require.Equal(t, isDeleted, root.tenant.Manifest().IsExpired())
+			require.Equal(t, isDeleted, root.tenant.Manifest().IsTombstone())
 			n.requireExactHistory(fork)
 		})
 	}

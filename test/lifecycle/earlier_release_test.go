@@ -21,7 +21,7 @@ import (
 func (f *fixture) removeNewerFields() {
 	store, err := f.OpenStore(f.ctx)
 	require.NoError(f.t, err)
-	current, err := catalog.HealManifest(f.ctx, store, f.id)
+	current, err := catalog.ReadVerified(f.ctx, store, f.id)
 	require.NoError(f.t, err)
 	require.NotNil(f.t, current.Manifest.PendingName)
 	next := current.Manifest.Clone()

@@ -144,7 +144,7 @@ func TestExpiredForkForwardsTheDamageReportOfItsSource(t *testing.T) {
 		f.requireSuccess(f.admin.UpdateSettings(f.ctx, child.Name, adminapi.TenantSettings{Retention: "10s"}))
 		require.Eventually(f.t, func() bool {
 			current, err := catalog.ReadManifest(f.ctx, f.CloneStore(), child.ID)
-			return err == nil && current.Manifest.IsExpired()
+			return err == nil && current.Manifest.IsTombstone()
 		}, 5*time.Minute, time.Second)
 	})
 }

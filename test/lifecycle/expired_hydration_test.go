@@ -40,7 +40,7 @@ func (f *fixture) expireSparseTenant(substring string) int64 {
 	f.requireSuccess(f.admin.UpdateSettings(f.ctx, name, adminapi.TenantSettings{Retention: "10s"}))
 	f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
 	time.Sleep(5 * time.Minute)
-	require.True(f.t, f.readManifest().IsExpired())
+	require.True(f.t, f.readManifest().IsTombstone())
 	return reports.count.Load()
 }
 
@@ -55,7 +55,7 @@ func (f *fixture) delayTombstoneCommit() {
 		time.AfterFunc(2*time.Minute, f.endStoreFaults)
 	})
 	f.hook.Store(new(storeHook(func(_ *cluster.Machine, method, key string) {
-		if method == "PUT" && strings.HasSuffix(key, "/manifest.0") && f.id != (chain.TenantID{}) && f.readManifest().IsExpired() {
+		if method == "PUT" && strings.HasSuffix(key, "/manifest.0") && f.id != (chain.TenantID{}) && f.readManifest().IsTombstone() {
 			delayOnce()
 		}
 	})))

@@ -25,7 +25,7 @@ func TestChainOfAHundredSharedForksSurvivesItsSourcesAndAFailoverAndThenLeavesNo
 			prefixes = append(prefixes, leaf.ID.KeyPrefix())
 		}
 		time.Sleep(2 * time.Minute)
-		require.True(f.t, f.readManifest().IsExpired())
+		require.True(f.t, f.readManifest().IsTombstone())
 
 		owner := f.FindMachine(leaf.Owner)
 		f.useOtherNode(owner)

@@ -36,7 +36,7 @@ func TestUndeletedForkHasTheRetentionOfAPermanentOne(t *testing.T) {
 			(&timeline{fixture: f}).restartAllNodes(func() {
 				store, err := f.OpenStore(f.ctx)
 				require.NoError(f.t, err)
-				stored, err := catalog.HealManifest(f.ctx, store, fork.ID)
+				stored, err := catalog.ReadVerified(f.ctx, store, fork.ID)
 				require.NoError(f.t, err)
 				next := stored.Manifest.Clone()
 				next.Origin.PermanentRetention = manifest.Retention{}

@@ -104,7 +104,7 @@ func TestSharedForkSurvivesEveryChangeOfItsSourceAndIsDeletedOnTime(t *testing.T
 		f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
 		f.requireSuccess(f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{}))
 		time.Sleep(2 * time.Minute)
-		require.True(f.t, f.readManifest().IsExpired())
+		require.True(f.t, f.readManifest().IsTombstone())
 
 		f.requireSuccess(f.admin.MoveTenant(f.ctx, "copy", f.Machines[1].ID))
 		f.takeDown(f.Machines[1])
@@ -171,7 +171,7 @@ func TestForkThatIsDeletedBeforeItsHydrationSharesItsSourceUntilItIsUndeleted(t 
 		f.requireSuccess(f.admin.UpdateSettings(f.ctx, name, adminapi.TenantSettings{Retention: "10s"}))
 		f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
 		time.Sleep(3 * time.Minute)
-		require.True(f.t, f.readManifest().IsExpired(), "the pin no longer delays the source's expiry")
+		require.True(f.t, f.readManifest().IsTombstone(), "the pin no longer delays the source's expiry")
 		require.Empty(f.t, f.listKeysWithPrefix(fork.ID.KeyPrefix()+"snapshots/"))
 		files := f.FindMachine(fork.Owner).ListFiles("tenants/" + fork.ID.String())
 		require.Contains(f.t, strings.Join(files, " "), ".sparse", "the hydration has stopped")
@@ -258,7 +258,7 @@ func TestAcknowledgedForkSurvivesTheExpiryOfItsSourceBeforeItsNameIsRecorded(t *
 		require.NoError(f.t, err)
 		f.refuseUploads(fork.ID.KeyPrefix())
 		time.Sleep(2 * time.Minute)
-		require.True(f.t, f.readManifest().IsExpired())
+		require.True(f.t, f.readManifest().IsTombstone())
 		bringBack := f.takeDown(f.FindMachine(fork.Owner))
 		f.id = fork.ID
 		f.refuseUploads()
@@ -277,7 +277,7 @@ func TestExpiredSourceReleasesItsObjectsAfterADrainAndARestart(t *testing.T) {
 		fork := f.createFork(name, "copy", "1h")
 		f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
 		time.Sleep(2 * time.Minute)
-		require.True(f.t, f.readManifest().IsExpired())
+		require.True(f.t, f.readManifest().IsTombstone())
 		f.requireSuccess(f.admin.DrainNode(f.ctx, f.owner.ID))
 		require.NotEqual(f.t, f.owner.ID, f.readManifest().Owner.Stream.Node)
 		f.takeDown(f.FindMachine(f.readManifest().Owner.Stream.Node))()
@@ -321,7 +321,7 @@ func TestDamageToSharedObjectsReachesEveryFork(t *testing.T) {
 					f.requireSuccess(f.admin.UpdateSettings(f.ctx, name, adminapi.TenantSettings{Retention: "10s"}))
 					f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
 					time.Sleep(time.Minute)
-					require.True(f.t, f.readManifest().IsExpired())
+					require.True(f.t, f.readManifest().IsTombstone())
 				}
 				for forkName, index := range map[string]int{"complete": 1, "sparse": 2, "leaf": 2} {
 					f.requireSuccess(f.admin.MoveTenant(f.ctx, forkName, f.Machines[index].ID))

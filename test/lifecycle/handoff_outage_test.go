@@ -148,7 +148,7 @@ func (f *fixture) healBeforeSourceWritesWitness() {
 	store, err := f.OpenStore(f.ctx)
 	require.NoError(f.t, err)
 	f.runAfterPut(catalog.ManifestKey(f.id)+".1", func(*cluster.Machine) {
-		_, err := catalog.HealManifest(f.ctx, store, f.id)
+		_, err := catalog.ReadVerified(f.ctx, store, f.id)
 		assert.NoError(f.t, err)
 	})
 }

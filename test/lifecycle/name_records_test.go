@@ -129,7 +129,7 @@ func TestImportThatLosesItsNameKeepsNoData(t *testing.T) {
 		f.requireCode(failure.TenantExists, finish())
 		f.id = loser
 		f.waitUntil(func() error {
-			if !f.readManifest().IsExpired() {
+			if !f.readManifest().IsTombstone() {
 				return errors.New("the refused import has not expired")
 			}
 			return nil

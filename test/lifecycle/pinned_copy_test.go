@@ -55,7 +55,7 @@ func (f *fixture) expireWithForks(isDeleted bool, pinnedTxids ...chain.Txid) (fo
 		f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
 	}
 	time.Sleep(2 * time.Minute)
-	require.Equal(f.t, isDeleted, f.readManifest().IsExpired())
+	require.Equal(f.t, isDeleted, f.readManifest().IsTombstone())
 	require.Equal(f.t, pinnedTxids, f.readManifest().ListHeldTxids(0))
 	return forks, bringBack
 }
@@ -141,7 +141,7 @@ func TestDeletedSourceRepairsWhatItsForksNeedBeforeItExpires(t *testing.T) {
 				require.Error(f.t, f.checkForkBases(fork))
 
 				time.Sleep(3 * time.Minute)
-				require.True(f.t, f.readManifest().IsExpired())
+				require.True(f.t, f.readManifest().IsTombstone())
 				require.NoError(f.t, f.checkForkBases(fork))
 			})
 		})
@@ -157,7 +157,7 @@ func TestDrainSavesAPinnedTxidThatOnlyTheFilesOfATombstoneHave(t *testing.T) {
 		f.requireSuccess(f.admin.UpdateSettings(f.ctx, name, adminapi.TenantSettings{Retention: "10s"}))
 		f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
 		time.Sleep(2 * time.Minute)
-		require.True(f.t, f.readManifest().IsExpired())
+		require.True(f.t, f.readManifest().IsTombstone())
 		f.damageObjects(emulator.DamageDelete, f.getHeldKey(manifest.KindSnapshot))
 
 		f.requireSuccess(f.admin.DrainNode(f.ctx, f.owner.ID))

@@ -86,7 +86,7 @@ func TestObtainedTokensKeepTheirStateWithoutTheirSource(t *testing.T) {
 		f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
 		requireStates()
 		time.Sleep(5 * time.Minute)
-		require.True(f.t, f.readManifest().IsExpired())
+		require.True(f.t, f.readManifest().IsTombstone())
 		requireStates()
 	})
 }

@@ -226,7 +226,7 @@ func (c *Committer) reloadManifest(ctx context.Context, attempted []byte) error 
 
 // CheckNotExpired returns failure.PointExpired for a tombstone.
 func CheckNotExpired(m *manifest.Manifest) error {
-	if m.IsExpired() {
+	if m.IsTombstone() {
 		return failure.Errorf(failure.PointExpired, "tenant %q was deleted and its retention has ended", m.Name)
 	}
 	return nil

@@ -56,7 +56,7 @@ func (m *Monitor) FindAuditTime(current *manifest.Manifest, lastRun chain.Time) 
 func (m *Monitor) AuditHeldObjects(ctx context.Context) error {
 	defer m.notified.Clear()
 	// A tombstone has no other audit, and its manifest is the only list of the held objects.
-	if m.Committer.Manifest().IsExpired() {
+	if m.Committer.Manifest().IsTombstone() {
 		if err := m.Committer.Reload(ctx); err != nil {
 			return err
 		}
@@ -146,7 +146,7 @@ func (m *Monitor) omitKnownDamage(findings verify.Findings) verify.Findings {
 func (m *Monitor) listHeldObjects(ctx context.Context) iter.Seq2[verify.Object, error] {
 	current := m.Committer.Manifest()
 	held := slices.Clone(current.Held)
-	if current.IsExpired() {
+	if current.IsTombstone() {
 		held = append(held, current.Recovered...) // No verification reads them any more.
 	}
 	for index := range held {

@@ -201,7 +201,7 @@ func (r *Registry) proveIndependent(ctx context.Context, fork *manifest.Manifest
 		return false, err
 	case oldest == nil:
 		// An archive that is marked as lost may return, with a snapshot that needs the pinned point.
-		return fork.IsExpired(), nil
+		return fork.IsTombstone(), nil
 	case !oldest.IsForkBase(fork.Tenant):
 		return true, nil
 	case !fork.HasUsableSnapshot(*oldest):

@@ -46,14 +46,14 @@ func (p *Position) Status() Status {
 // If it is lost and no repair is possible, the error names the damaged object.
 func (p *Position) IsRestorable(txid chain.Txid) (bool, error) {
 	state, m := p.advance()
-	if state.txid < txid || (state.isSuspended() && !m.IsExpired()) {
+	if state.txid < txid || (state.isSuspended() && !m.IsTombstone()) {
 		return false, nil
 	}
 	if lost, ok := m.FindLostRange(state.txid); ok && m.Protection() == manifest.Unrepairable {
 		return false, lost.Err()
 	}
 	ranges := listRestorable(m, state)
-	return m.IsExpired() || (!state.hasPendingDamage && len(ranges) > 0 && ranges[len(ranges)-1].ToTxid == state.txid), nil
+	return m.IsTombstone() || (!state.hasPendingDamage && len(ranges) > 0 && ranges[len(ranges)-1].ToTxid == state.txid), nil
 }
 
 // ListRecordedRanges is Status.Restorable with the points that unrecorded damage may affect. A verification restores those.
@@ -67,7 +67,7 @@ func listRestorable(m *manifest.Manifest, state positionState) []chain.Range {
 	excluded := slices.Concat(m.Lost, state.suspect, state.affected)
 	for _, affected := range state.affectedHistory {
 		// A range that was computed during a repair extends to the head of that time.
-		if m.Protection() == manifest.Protected && !m.IsExpired() {
+		if m.Protection() == manifest.Protected && !m.IsTombstone() {
 			if first := m.Generations[m.FindLatestPathIndex()]; m.HasUsableSnapshot(first) && affected.ToTxid >= first.Base.Txid {
 				if affected.FromTxid >= first.Base.Txid {
 					continue

@@ -100,7 +100,7 @@ func (r *Repairer) recoverSinglePoint(
 		m.AddRecovered(manifest.Generation{
 			ID: id, Reason: manifest.ReasonRecovery, CreatedAt: r.Tenant.Clock.Now(), Base: position, Snapshot: &uploaded,
 		})
-		if m.IsExpired() {
+		if m.IsTombstone() {
 			return nil
 		}
 		return r.Chain.RecordDamage(ctx, m, nil)

@@ -43,7 +43,7 @@ type RecordHealer struct {
 func (h *RecordHealer) healManifest(ctx context.Context, healed verify.Findings) error {
 	revision := h.Committer.Current().Revision
 	stored, err := catalog.ReadManifest(ctx, h.Tenant.Store, h.Tenant.ID)
-	if err == nil && stored.Manifest.IsFence() {
+	if err == nil && stored.Manifest.GetState() == manifest.Fence {
 		err = failure.NewMissing(register.CopyKeys(catalog.ManifestKey(h.Tenant.ID))[0])
 	} else if err == nil {
 		err = h.addDegradedCopies(ctx, stored.Value, healed)

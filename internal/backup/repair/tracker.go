@@ -128,7 +128,7 @@ func (t *Tracker) reportKey(m *manifest.Manifest, key string, cause error) {
 		t.Forwarder.addAncestorKeys(key)
 	}
 	isListed := slices.ContainsFunc(m.Lost, func(lost manifest.LostRange) bool { return lost.Key == key })
-	if key == "" || m.IsExpired() || m.IsKeyDamaged(key) || isListed {
+	if key == "" || m.IsTombstone() || m.IsKeyDamaged(key) || isListed {
 		return
 	}
 	t.update(func() {
@@ -225,7 +225,7 @@ func (t *Tracker) ConfirmReports(ctx context.Context) error {
 			found.Findings[key] = nil
 		}
 	}
-	if len(found.Findings) > 0 && !m.IsExpired() {
+	if len(found.Findings) > 0 && !m.IsTombstone() {
 		if err := t.storeConfirmed(ctx, found); err != nil {
 			return err
 		}
@@ -342,7 +342,7 @@ func (t *Tracker) writeManifest(ctx context.Context, resolvedLatest, resolvedHis
 		pending.Txid, pending.Time = t.Repairer.Position.Get()
 	}
 	return t.Repairer.Committer.Update(ctx, func(m *manifest.Manifest) error {
-		if !m.IsExpired() {
+		if !m.IsTombstone() {
 			m.PendingDamage = pending
 			addUnreported(m, unreported)
 		}

@@ -29,7 +29,7 @@ type fixture struct {
 	t         testing.TB
 	store     objectstore.Store
 	manifest  *manifest.Manifest
-	stored    *catalog.Versioned
+	stored    *catalog.Verified
 	index     *pack.Index
 	chunkSize int
 	output    string
@@ -38,7 +38,7 @@ type fixture struct {
 // newFixture returns a tenant whose first generation starts at history's head and has no snapshot yet.
 func newFixture(t testing.TB, store objectstore.Store, history *historytest.History) *fixture {
 	base := history.GetHead()
-	f := &fixture{History: history, t: t, store: store, stored: &catalog.Versioned{}, output: filepath.Join(t.TempDir(), "output.db")}
+	f := &fixture{History: history, t: t, store: store, stored: &catalog.Verified{}, output: filepath.Join(t.TempDir(), "output.db")}
 	f.manifest = &manifest.Manifest{
 		Tenant: chain.NewTenantID(), Name: "shop", PageSize: history.GetState(base.Txid).PageSize(), Compacted: base,
 		Generations: []manifest.Generation{{ID: "generation-root", Base: base}},

@@ -56,7 +56,7 @@ func (p *planner) planPath(ctx context.Context, v *view, target chain.Txid) (*pl
 		return &plan{tenant: v.manifest.Tenant, generation: recovered}, nil
 	}
 	// The expiry of a source is damage to its fork.
-	if v.manifest.IsExpired() && len(p.tenants) == 0 {
+	if v.manifest.IsTombstone() && len(p.tenants) == 0 {
 		return nil, checkPoint(v.manifest, chain.AtTxid(target), true)
 	}
 	return p.planGenerations(ctx, v, target)

@@ -79,7 +79,7 @@ func checkPoint(m *manifest.Manifest, point chain.Point, ignoreRetention bool) e
 	if point.Txid != nil && point.Time != nil {
 		return failure.Errorf(failure.InvalidRequest, "a point has either a txid or a timestamp, not both")
 	}
-	if m.IsExpired() {
+	if m.IsTombstone() {
 		return failure.Errorf(failure.PointExpired, "%w at %s", ErrTenantExpired, m.ExpiredAt)
 	}
 	oldest := m.OldestBase()

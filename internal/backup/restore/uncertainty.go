@@ -53,7 +53,7 @@ func (v *view) refineExpiry(ctx context.Context, point chain.Point, err error) e
 	// The horizon of a fork starts at its creation. Only expiry moves firstTime beyond that, and it ignores clock jumps.
 	m, base := v.manifest, v.manifest.OldestBase()
 	firstTime := max(base.Time, m.Horizon.Time)
-	if point.Time == nil || failure.CodeOf(err) != failure.PointExpired || m.IsExpired() || firstTime > m.CreatedAt {
+	if point.Time == nil || failure.CodeOf(err) != failure.PointExpired || m.IsTombstone() || firstTime > m.CreatedAt {
 		return err
 	}
 	limit := *point.Time

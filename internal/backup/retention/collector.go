@@ -66,7 +66,7 @@ func (c *Collector) findFutureGraceEnd(m *manifest.Manifest) chain.Time {
 }
 
 func isExpiryComplete(m *manifest.Manifest) bool {
-	return m.IsExpired() && len(m.Garbage)+len(m.Pins) == 0
+	return m.IsTombstone() && len(m.Garbage)+len(m.Pins) == 0
 }
 
 // CollectGarbage deletes the due garbage whose replacement is intact. It returns any damage that it
@@ -167,7 +167,7 @@ func (p replacementProof) checkEntry(ctx context.Context, entry manifest.Garbage
 			archiveTxids = append(archiveTxids, baseTxid)
 		}
 	}
-	if err := p.checkHeldReplacements(ctx, replaced); err != nil || p.manifest.IsExpired() {
+	if err := p.checkHeldReplacements(ctx, replaced); err != nil || p.manifest.IsTombstone() {
 		return err
 	}
 	for _, baseTxid := range archiveTxids {

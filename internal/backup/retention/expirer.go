@@ -255,7 +255,7 @@ func (e *Expirer) mayExpireTenant(m *manifest.Manifest) bool {
 	})
 	// The snapshot of a repair may be the only path to a pinned txid.
 	awaitsRepair := len(m.Pins) > 0 && m.Protection() == manifest.Repairing
-	return m.DeletedAt != 0 && !isPinned && !awaitsRepair && !m.IsExpired() && e.GetPeriod(m) > 0
+	return m.DeletedAt != 0 && !isPinned && !awaitsRepair && !m.IsTombstone() && e.GetPeriod(m) > 0
 }
 
 // ExpireTenant turns the manifest of a deleted tenant into a tombstone, and everything that it references into garbage.

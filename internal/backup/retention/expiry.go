@@ -117,7 +117,7 @@ func (e *Expiry) WriteRemainder(ctx context.Context, store objectstore.Store, te
 // ApplyTo moves the expired generations of m to its garbage list, unless a pin
 // or a damage mark that was added since PlanExpiry needs them. The caller recomputes m.Lost.
 func (e *Expiry) ApplyTo(m *manifest.Manifest, cutoff, now chain.Time) error {
-	if m.IsExpired() || !slices.Equal(m.Archives, e.archives) ||
+	if m.IsTombstone() || !slices.Equal(m.Archives, e.archives) ||
 		!canBeOldest(m, e.Oldest, cutoff) || !m.HasUsableSnapshot(e.Oldest) {
 		return ErrStale
 	}

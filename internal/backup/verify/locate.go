@@ -21,7 +21,7 @@ import (
 
 // IsHistoryKey reports whether key can only be an object of m that the latest point does not need. It does no I/O.
 func IsHistoryKey(m *manifest.Manifest, key string) bool {
-	if m.IsExpired() || !strings.HasPrefix(key, m.Tenant.KeyPrefix()) {
+	if m.IsTombstone() || !strings.HasPrefix(key, m.Tenant.KeyPrefix()) {
 		return false
 	}
 	latest := m.Generations[m.FindLatestPathIndex():]

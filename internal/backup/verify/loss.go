@@ -206,7 +206,7 @@ func mergeOverlaps(ranges []manifest.LostRange) []manifest.LostRange {
 func ListRestorableRanges(
 	m *manifest.Manifest, excluded []manifest.LostRange, headTxid chain.Txid, headTime chain.Time,
 ) []chain.Range {
-	if m.IsExpired() {
+	if m.IsTombstone() {
 		return nil
 	}
 	oldest := m.OldestBase()

@@ -53,7 +53,7 @@ func (m *Membership) ReassignUnclaimedTenants(ctx context.Context) error {
 	}
 	var group errgroup.Group
 	group.SetLimit(claimConcurrency)
-	for _, unclaimed := range slices.DeleteFunc(manifests, (*manifest.Manifest).IsExpired) {
+	for _, unclaimed := range slices.DeleteFunc(manifests, (*manifest.Manifest).IsTombstone) {
 		group.Go(func() error {
 			previous := unclaimed.Owner.Stream
 			if err := m.reassignTenant(ctx, ClaimRequest{Tenant: unclaimed.Tenant, Stream: previous}); err != nil {

@@ -286,7 +286,7 @@ func (r *Router) rereadOwner(ctx context.Context, tenant chain.TenantID, previou
 			return chain.StreamID{}, err
 		}
 	}
-	current, err := catalog.ReadManifestHint(ctx, r.membership.store, tenant)
+	current, err := catalog.ReadHint(ctx, r.membership.store, tenant)
 	if err != nil {
 		return chain.StreamID{}, err
 	}

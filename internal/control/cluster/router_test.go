@@ -23,7 +23,7 @@ import (
 	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
 )
 
-func createTenant(t *testing.T, fleet *memoryFleet, name string, owner chain.StreamID) *catalog.Versioned {
+func createTenant(t *testing.T, fleet *memoryFleet, name string, owner chain.StreamID) *catalog.Verified {
 	created, err := catalog.CreateManifest(t.Context(), fleet.store, &manifest.Manifest{
 		Tenant: chain.NewTenantID(), Name: name, PageSize: 512,
 		Owner: manifest.Ownership{Stream: owner}, Generations: []manifest.Generation{{ID: "root"}},

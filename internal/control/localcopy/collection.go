@@ -96,7 +96,7 @@ func (c *collection) deleteRedundantData(ctx context.Context) (err error) {
 	if c.reader, err = restore.OpenVerified(ctx, c.options.Store, c.id); err != nil {
 		return err
 	}
-	if current := c.reader.Manifest(); !current.IsExpired() {
+	if current := c.reader.Manifest(); !current.IsTombstone() {
 		if c.head, _, err = c.reader.Head(ctx); err != nil {
 			return err
 		}
@@ -115,7 +115,7 @@ func (c *collection) deleteRedundantData(ctx context.Context) (err error) {
 // checkOwner keeps the files while an owner that may have started sparse can still need their pages.
 func (c *collection) checkOwner(ctx context.Context) error {
 	current := c.reader.Manifest()
-	if len(c.directories) == 0 || current.IsExpired() || current.IsShared() {
+	if len(c.directories) == 0 || current.IsTombstone() || current.IsShared() {
 		return nil
 	}
 	err := c.options.CheckOwnerIsHydrated(ctx, current)
@@ -177,7 +177,7 @@ func (c *collection) getRecords() compaction.Log {
 
 // proveLog applies the owner's rule for releasing a record: its generation's snapshot and its segment are committed.
 func (c *collection) proveLog(ctx context.Context) (err error) {
-	if !c.reader.Manifest().IsExpired() {
+	if !c.reader.Manifest().IsTombstone() {
 		if c.records, err = c.confirmRecords(ctx, c.reader, c.head); err != nil {
 			if logfile.IsMediaError(err) && c.isEveryLoggedTxidStored(ctx) {
 				c.getLog().KeepUnreadable(false) // The next attempt skips the unreadable records.
@@ -223,7 +223,7 @@ func (c *collection) proveStates(ctx context.Context, states []state) error {
 	for _, held := range states {
 		position := held.position
 		// The log may lead from an expired state to a retained one.
-		if current := c.reader.Manifest(); !current.IsExpired() && position.Txid < current.OldestBase().Txid {
+		if current := c.reader.Manifest(); !current.IsTombstone() && position.Txid < current.OldestBase().Txid {
 			if _, ok := c.getRecords().ReadRecords(position.Txid, current.OldestBase().Txid); ok {
 				position = current.OldestBase()
 			}

@@ -95,7 +95,7 @@ func (c *Copy) installSparse(source *restore.Pages, isShared bool, priority reso
 // estimateRestoreBytes returns about how much a full restore of position reads.
 func estimateRestoreBytes(current *manifest.Manifest, position chain.Position) int64 {
 	sizeBytes := int64(position.PageCount) * int64(current.PageSize)
-	if !current.IsExpired() {
+	if !current.IsTombstone() {
 		for _, ref := range current.CurrentGeneration().Segments {
 			sizeBytes += ref.StoredBytes()
 		}

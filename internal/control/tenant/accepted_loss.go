@@ -18,7 +18,7 @@ import (
 )
 
 // applyOwnLoss is applyAcceptedLoss for a manifest that names this node's stream.
-func (c *localCopy) applyOwnLoss(ctx context.Context, current *catalog.Versioned) (*catalog.Versioned, error) {
+func (c *localCopy) applyOwnLoss(ctx context.Context, current *catalog.Verified) (*catalog.Verified, error) {
 	tail, epoch := c.host.Stream.Tail(c.id), current.Manifest.Owner.Epoch
 	if tail.OwnershipEpoch != epoch {
 		tail = stream.Tail{Loss: c.host.Stream.Loss()}
@@ -32,11 +32,11 @@ func (c *localCopy) applyOwnLoss(ctx context.Context, current *catalog.Versioned
 
 // applyAcceptedLoss commits the gap that a loss of the owner's stream requires, unless current has it.
 // That stream is this node's or is abandoned. One manifest change does it all, so a crash leaves it undone or done.
-func (c *localCopy) applyAcceptedLoss(ctx context.Context, current *catalog.Versioned) (*catalog.Versioned, error) {
+func (c *localCopy) applyAcceptedLoss(ctx context.Context, current *catalog.Verified) (*catalog.Verified, error) {
 	store, previous := c.host.Store, current.Manifest
 	tail, err := stream.ReadTail(ctx, store, previous.Owner.Stream, c.id, previous.Owner.Epoch)
 	loss := restore.FindPendingLoss(previous, tail)
-	if err != nil || loss == nil || previous.IsExpired() {
+	if err != nil || loss == nil || previous.IsTombstone() {
 		return current, err
 	}
 	head := previous.FindHead(tail.GetEnd())

@@ -31,7 +31,7 @@ func (m *Manager) claimTenant(ctx context.Context, request cluster.ClaimRequest)
 // claim makes this node the owner of a tenant whose stream is abandoned.
 type claim struct {
 	local    *localCopy
-	previous *catalog.Versioned
+	previous *catalog.Verified
 	reader   *restore.Reader
 	// owner is the ownership that the claim commits.
 	owner manifest.Ownership
@@ -42,7 +42,7 @@ type claim struct {
 }
 
 // prepareClaim returns nil unless previous names an abandoned stream.
-func prepareClaim(ctx context.Context, local *localCopy, previous *catalog.Versioned) (*claim, error) {
+func prepareClaim(ctx context.Context, local *localCopy, previous *catalog.Verified) (*claim, error) {
 	packs, former := local.host.Packs, previous.Manifest.Owner
 	index, err := packs.ReadAbandonedIndex(ctx, former.Stream)
 	if index == nil {
@@ -61,7 +61,7 @@ func prepareClaim(ctx context.Context, local *localCopy, previous *catalog.Versi
 	prepared := &claim{local: local, previous: previous, reader: restore.NewReader(packs, previous.Manifest, &tail)}
 	prepared.wasDetached, prepared.uncertainTimes = !index.Tenants[local.id].Attached, tail.UncertainTimes
 	owner := manifest.Ownership{Stream: local.host.Stream.ID(), Epoch: former.Epoch + 1, Start: previous.Manifest.Compacted}
-	if !previous.Manifest.IsExpired() {
+	if !previous.Manifest.IsTombstone() {
 		if owner.Start, owner.ClosedTime, err = prepared.reader.Head(ctx); err != nil {
 			return nil, prepared.describeError(err)
 		}
@@ -106,7 +106,7 @@ func (c *claim) scheduleVerification(tenant *Tenant) {
 }
 
 // commitClaim returns register.ErrConflict if the manifest has changed since prepareClaim.
-func (c *claim) commitClaim(ctx context.Context, hasDatabase bool) (*catalog.Versioned, error) {
+func (c *claim) commitClaim(ctx context.Context, hasDatabase bool) (*catalog.Verified, error) {
 	owner, next := c.owner, c.previous.Manifest.Clone()
 	if err := c.local.getLog().Attach(ctx, owner.Epoch, owner.Start, owner.ClosedTime); err != nil {
 		return nil, err

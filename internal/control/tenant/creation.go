@@ -205,7 +205,7 @@ func (c *creation) waitForSource(context.Context) (lifecycle.Event, error) {
 func (c *creation) markDeleted(context.Context) error {
 	return markPartialEffect(c.tenant.commitChange(func(next *manifest.Manifest) error {
 		next.DeletedAt, next.PendingName = cmp.Or(next.DeletedAt, c.executor.host.Clock.Now()), nil
-		if !next.IsExpired() {
+		if !next.IsTombstone() {
 			next.Retention = manifest.Retention{Period: min(next.Retention.Period, catalog.RefusedCreationRetention), IsExplicit: true}
 		}
 		return nil

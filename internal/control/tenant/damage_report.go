@@ -35,7 +35,7 @@ func sendDamageReport(ctx context.Context, shared *host, report damageReport) er
 	ctx, cancel := context.WithTimeout(ctx, ancestorCallTimeout)
 	defer cancel()
 	current, err := catalog.ReadManifest(ctx, shared.Store, report.Tenant)
-	if err != nil || (current.Manifest.IsExpired() && len(current.Manifest.Pins) == 0) {
+	if err != nil || (current.Manifest.IsTombstone() && len(current.Manifest.Pins) == 0) {
 		return err
 	}
 	_, err = cluster.Call(ctx, shared.Membership, current.Manifest.Owner.Stream.Node, reportObjectsMethod, report)

@@ -26,9 +26,9 @@ type detachedChange struct {
 	change func(*manifest.Manifest) error
 	// delegate, if not nil, is called repeatedly while the change is sent and the store fails. It asks another node
 	// to apply the change to previous, and returns nil once it is committed, or failure.NotOwner once it never will be.
-	delegate func(ctx context.Context, previous *catalog.Versioned) error
+	delegate func(ctx context.Context, previous *catalog.Verified) error
 
-	previous  atomic.Pointer[catalog.Versioned]
+	previous  atomic.Pointer[catalog.Verified]
 	hasFailed atomic.Bool
 }
 

@@ -12,7 +12,7 @@ import (
 // found detached, and at its first change, even an empty one. A change is acknowledged only after confirmChange.
 
 // swapAsOwner is catalog.SwapManifest for a tenant that is not loaded yet, and whose manifest next names this node's stream.
-func (h *host) swapAsOwner(ctx context.Context, previous *catalog.Versioned, next *manifest.Manifest) (*catalog.Versioned, error) {
+func (h *host) swapAsOwner(ctx context.Context, previous *catalog.Verified, next *manifest.Manifest) (*catalog.Verified, error) {
 	streamEpoch := h.Stream.Epoch()
 	if previous.Manifest.Owner.Stream == h.Stream.ID() && previous.Manifest.IsWrittenAfter(streamEpoch) {
 		return nil, h.newNotOwnerError(next.Tenant)

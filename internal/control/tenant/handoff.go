@@ -76,7 +76,7 @@ type handoff struct {
 }
 
 func (h *handoff) verifyBackup(ctx context.Context) (lifecycle.Event, error) {
-	if h.tenant.getBackup().Manifest().IsExpired() {
+	if h.tenant.getBackup().Manifest().IsTombstone() {
 		return classifyVerification(nil, lifecycle.Protected) // A tombstone retains no point.
 	}
 	return h.tenant.verifyBackup(ctx)
@@ -125,7 +125,7 @@ func (h *handoff) selectCopyMethod(ctx context.Context) peer.Method[chain.Tenant
 func (h *handoff) coverLog(ctx context.Context, timeout time.Duration) (isCovered bool) {
 	tenantBackup := h.tenant.getBackup()
 	head, _ := tenantBackup.StoredHead()
-	if current := tenantBackup.Manifest(); current.IsExpired() || current.Compacted.Txid >= head.Txid {
+	if current := tenantBackup.Manifest(); current.IsTombstone() || current.Compacted.Txid >= head.Txid {
 		return true
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)

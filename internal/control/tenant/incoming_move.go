@@ -80,7 +80,7 @@ func (i incomingMove) copyDatabase(ctx context.Context) (lifecycle.Event, error)
 	if err == nil {
 		err = i.checkMove(reader.Manifest())
 	}
-	if err != nil || reader.Manifest().IsExpired() || reader.Manifest().IsDeleted() && i.local.getLog().Size() == 0 {
+	if err != nil || reader.Manifest().IsTombstone() || reader.Manifest().IsDeleted() && i.local.getLog().Size() == 0 {
 		return classifyError(err)
 	}
 	var head chain.Position

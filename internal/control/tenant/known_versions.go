@@ -90,7 +90,7 @@ func (h *host) checkKnownVersion(current *catalog.Verified) error {
 // storeLoadBound lets every node notice a rollback to before this load. Audits repeat it until it has succeeded.
 func (t *Tenant) storeLoadBound(ctx context.Context) {
 	current := t.getBackup().GetStoredManifest()
-	if t.hasLoadBound.Load() || !current.Manifest.IsWitnessed || current.Manifest.IsExpired() {
+	if t.hasLoadBound.Load() || !current.Manifest.IsWitnessed || current.Manifest.IsTombstone() {
 		return
 	}
 	if err := catalog.StoreLoadBound(ctx, t.host.Store, current.GetStored()); err != nil {

@@ -6,7 +6,7 @@ import (
 )
 
 // ListLastManifests returns the manifest that each loaded or inherited tenant last read or wrote. It also works after Close.
-func (m *Manager) ListLastManifests() (manifests []*catalog.Versioned) {
+func (m *Manager) ListLastManifests() (manifests []*catalog.Verified) {
 	for _, entry := range collectManifests(m) {
 		manifests = append(manifests, entry.last)
 	}

@@ -58,7 +58,7 @@ type Options struct {
 	// SaveVersions records Manager.ListManifestVersions in the data directory now, unless its disk fails.
 	SaveVersions func()
 	// RecreateManifest replaces a lost manifest with last, a version of an earlier epoch, unless there may have been a later owner.
-	RecreateManifest func(ctx context.Context, last *catalog.Versioned) error
+	RecreateManifest func(ctx context.Context, last *catalog.Verified) error
 	// IsStoreHealthy reports whether recent requests to Store have succeeded.
 	IsStoreHealthy func() bool
 	// MeasureSyncLatency times an fsync in data_dir.

@@ -96,7 +96,7 @@ func recordHolder(ctx context.Context, tenant *Tenant) error {
 func (t *Tenant) startNameMarkerUpdate() {
 	t.host.tasks.Go(func(ctx context.Context) {
 		err := catalog.UpdateNameMarker(ctx, t.host.Store, t.name)
-		if t.getBackup().Manifest().IsExpired() {
+		if t.getBackup().Manifest().IsTombstone() {
 			err = errors.Join(err, catalog.RemoveFormerTenant(ctx, t.host.Store, t.name, t.id))
 			if entry, isFork := t.findForkEntry(); isFork {
 				err = errors.Join(err, entry.Remove(ctx, t.host.Store))
@@ -116,7 +116,7 @@ func (t *Tenant) findForkEntry() (catalog.ForkEntry, bool) {
 // repairListings writes the missing objects through which listings find a fork or a deleted tenant.
 func (t *Tenant) repairListings(ctx context.Context) {
 	current := t.getBackup().Manifest()
-	if current.IsExpired() {
+	if current.IsTombstone() {
 		return
 	}
 	var err error
@@ -185,7 +185,7 @@ func (n naming) checkName(ctx context.Context, tenant *Tenant, bound chain.Tenan
 
 // bindIfStillLive reads the manifest first, because a former owner may not know that the tenant was deleted.
 func (n naming) bindIfStillLive(ctx context.Context, store objectstore.Store, name string, id chain.TenantID) error {
-	switch current, err := catalog.HealManifest(ctx, store, id); {
+	switch current, err := catalog.ReadVerified(ctx, store, id); {
 	case err != nil:
 		return failure.Errorf(failure.Unavailable, "confirm that tenant %q is not deleted: %w", name, err)
 	case current.Manifest.IsDeleted():

@@ -106,7 +106,7 @@ func (t *Tenant) repairWithCopy(ctx context.Context, offer offerRequest) error {
 		return t.executor.local.NewPeerSource(offer.Node, position, t.getBackup().Manifest().PageSize)
 	}
 	err := ignoreDamage(t.getBackup().RecoverHeldPoints(ctx, offer.Txids, openSource))
-	if err != nil || t.getBackup().Manifest().IsExpired() {
+	if err != nil || t.getBackup().Manifest().IsTombstone() {
 		return err
 	}
 	t.getBackup().RequestVerification()

@@ -96,7 +96,7 @@ func (h *host) renewRevocations(ctx context.Context, target Reference) (lease le
 		if err != nil {
 			return lease, errors.Join(ownerErr, err)
 		}
-		lease = leasedRevocations{tokens: stored.Tokens, readAt: readAt, isFinal: stored.IsExpired()}
+		lease = leasedRevocations{tokens: stored.Tokens, readAt: readAt, isFinal: stored.IsTombstone()}
 	}
 	h.revocations.leases.Add(target.ID, lease)
 	return lease, nil
@@ -109,10 +109,10 @@ func (h *host) readStoredRevocations(ctx context.Context, id chain.TenantID) (*m
 	if err != nil {
 		return nil, err
 	}
-	if stored.Manifest.IsFence() {
+	if stored.Manifest.GetState() == manifest.Fence {
 		return nil, fmt.Errorf("the manifest of tenant %s is lost", id)
 	}
-	return stored.Manifest, catalog.CheckVersionBounds(ctx, h.Store, stored)
+	return stored.Manifest, catalog.CheckNotRolledBack(ctx, h.Store, stored)
 }
 
 func (m *Manager) serveRevocations(ctx context.Context, id chain.TenantID) (manifest.Tokens, error) {

@@ -194,7 +194,7 @@ func (l *standbyLink) recordStandby(ctx context.Context, node string) error {
 		return nil
 	}
 	return l.tenant.getBackup().Update(ctx, func(next *manifest.Manifest) error {
-		if !next.IsExpired() {
+		if !next.IsTombstone() {
 			next.Standby = node
 		}
 		return nil

@@ -22,7 +22,7 @@ func TestDelayedFollowRequestIsRefusedBeforeItTouchesTheLog(t *testing.T) {
 	} {
 		t.Run(label, func(t *testing.T) {
 			id, store := chain.NewTenantID(), memstore.New()
-			_, err := catalog.SwapManifest(t.Context(), store, &catalog.Versioned{}, &manifest.Manifest{
+			_, err := catalog.SwapManifest(t.Context(), store, &catalog.Verified{}, &manifest.Manifest{
 				Tenant: id, Name: "shop", PageSize: 4096, Owner: owner, Generations: []manifest.Generation{{ID: "first"}},
 			})
 			require.NoError(t, err)

@@ -36,7 +36,7 @@ func (m *Manifest) HasUnsharedPin() bool {
 
 // IsBeforeHistory reports whether the generations of txid have expired, so that only Held can lead to it.
 func (m *Manifest) IsBeforeHistory(txid chain.Txid) bool {
-	return m.IsExpired() || txid < m.OldestBase().Txid
+	return m.IsTombstone() || txid < m.OldestBase().Txid
 }
 
 // SelectHistoryOf returns the manifest through which a fork reads the pinned txid.

@@ -16,7 +16,7 @@ func (m *Manifest) Validate() error {
 }
 
 func (m *Manifest) validateChain() error {
-	if m.IsExpired() {
+	if m.IsTombstone() {
 		if len(m.Generations)+len(m.Archives) > 0 || m.HasUnsharedPin() {
 			return errors.New("an expired tenant has generations or unshared pins")
 		}

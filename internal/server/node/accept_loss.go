@@ -117,7 +117,7 @@ func (b backend) acceptDamagedTenants(ctx context.Context, record cluster.Record
 	var mutex sync.Mutex
 	var group errgroup.Group
 	group.SetLimit(verifyConcurrency)
-	for _, unclaimed := range slices.DeleteFunc(manifests, (*manifest.Manifest).IsExpired) {
+	for _, unclaimed := range slices.DeleteFunc(manifests, (*manifest.Manifest).IsTombstone) {
 		group.Go(func() error {
 			_, err := restore.NewReader(b.store, unclaimed, nil).Verify(ctx, chain.Point{}, restore.Options{FS: b.files})
 			if !failure.IsDamage(err) {
@@ -182,7 +182,7 @@ func (b backend) findTenantsAtRisk(ctx context.Context, id chain.StreamID, resul
 // assessTenant reports whether the stream id may own tenantID. With an error, tenant has the fields that are known.
 func (b backend) assessTenant(ctx context.Context, id chain.StreamID, tenantID chain.TenantID) (tenant adminapi.TenantAtRisk, isAtRisk bool, err error) {
 	reader, err := restore.Open(ctx, b.store, tenantID)
-	if errors.Is(err, objectstore.ErrNotFound) || err == nil && (reader.Manifest().Owner.Stream != id || reader.Manifest().IsExpired()) {
+	if errors.Is(err, objectstore.ErrNotFound) || err == nil && (reader.Manifest().Owner.Stream != id || reader.Manifest().IsTombstone()) {
 		return tenant, false, nil
 	}
 	if err != nil {

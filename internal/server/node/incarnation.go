@@ -128,7 +128,7 @@ func (n *node) newTenantOptions(current *incarnation) tenant.Options {
 		Backups:            current.backups,
 		KnownVersions:      n.binding.listManifestVersions(n.binding.getState()),
 		SaveVersions:       func() { n.saveStoreBinding(current.writer) },
-		RecreateManifest: func(ctx context.Context, last *catalog.Versioned) error {
+		RecreateManifest: func(ctx context.Context, last *catalog.Verified) error {
 			return n.recreateInheritedManifest(ctx, current, last)
 		},
 	}

@@ -56,7 +56,7 @@ func (b backend) acceptLostIndex(
 	for _, current := range manifests {
 		head := current.FindHead(manifest.StreamEnd{}).Position
 		owned[current.Tenant] = stream.OwnedTenant{OwnershipEpoch: current.Owner.Epoch, Head: head}
-		if !current.IsExpired() {
+		if !current.IsTombstone() {
 			atRisk := adminapi.TenantAtRisk{Name: current.Name, ID: current.Tenant, BackupTxid: head.Txid}
 			result.Tenants = append(result.Tenants, atRisk)
 		}

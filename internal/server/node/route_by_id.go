@@ -44,7 +44,7 @@ func (b backend) ReadManifest(ctx context.Context, id chain.TenantID) (*manifest
 	}
 	current, err := catalog.ReadManifest(ctx, b.store, id)
 	if err == nil {
-		err = catalog.CheckVersionBounds(ctx, b.store, current)
+		err = catalog.CheckNotRolledBack(ctx, b.store, current)
 	}
 	if err != nil {
 		return nil, err

@@ -164,7 +164,7 @@ func (b binder) checkReplacement(ctx context.Context, bound chain.TenantID) erro
 // MayReuseName reports whether creator may give a new tenant the name of deleted. The zero creator is the
 // administrator. An owner token may reuse only a name that has expired, or that of a fork of its own tenant's tokens.
 func MayReuseName(creator manifest.Creator, deleted *manifest.Manifest) bool {
-	return creator == manifest.Creator{} || deleted.IsExpired() || deleted.GetCreator().Tenant == creator.Tenant
+	return creator == manifest.Creator{} || deleted.IsTombstone() || deleted.GetCreator().Tenant == creator.Tenant
 }
 
 // createBinding binds a name that has no valid copy, unless its holder shows that it is in use.

@@ -23,7 +23,7 @@ func buildManifest() *manifest.Manifest {
 
 func TestOneOfSeveralConcurrentCreatesBindsTheNameUntilItIsDeleted(t *testing.T) {
 	ctx, store := t.Context(), memstore.New()
-	candidates, codes := make([]*catalog.Versioned, 8), make([]failure.Code, 8)
+	candidates, codes := make([]*catalog.Verified, 8), make([]failure.Code, 8)
 	var binding sync.WaitGroup
 	for index := range candidates {
 		created, err := catalog.CreateManifest(ctx, store, buildManifest())

@@ -84,7 +84,7 @@ func ListForks(
 	forks, err = readManifests(ctx, store, ids)
 	var obsoleteKeys []string
 	for _, fork := range forks {
-		if fork.IsExpired() {
+		if fork.IsTombstone() {
 			obsoleteKeys = append(obsoleteKeys, keys[fork.Tenant])
 		}
 	}

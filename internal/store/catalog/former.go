@@ -152,7 +152,7 @@ func (n listedName) readFormerTenants(
 	ctx context.Context, store objectstore.Store, bound chain.TenantID,
 ) ([]*manifest.Manifest, error) {
 	manifests, err := readManifests(ctx, store, n.listFormerIDs())
-	manifests = slices.DeleteFunc(manifests, func(m *manifest.Manifest) bool { return m.Tenant == bound || m.IsExpired() })
+	manifests = slices.DeleteFunc(manifests, func(m *manifest.Manifest) bool { return m.Tenant == bound || m.IsTombstone() })
 	slices.SortFunc(manifests, func(a, b *manifest.Manifest) int { return cmp.Compare(b.CreatedAt, a.CreatedAt) })
 	return manifests, err
 }

@@ -112,7 +112,7 @@ func (p *pageReader) readTenants(ctx context.Context, listed listedName) (tenant
 		return nil, err
 	}
 	p.repairMarkers(ctx, listed, kind, current.Tenant)
-	if !current.IsExpired() && (p.includeDeleted || !current.IsDeleted()) {
+	if !current.IsTombstone() && (p.includeDeleted || !current.IsDeleted()) {
 		tenants = append(tenants, ListedTenant{Name: listed.name, Manifest: current})
 	}
 	if !p.includeDeleted {

@@ -47,7 +47,7 @@ func readManifestByName(
 	}
 	current, err := readManifest(ctx, store, id)
 	// The owner of a deleted tenant notices a rollback of its name, but an expired one has no owner.
-	if err == nil && current.Manifest.IsExpired() {
+	if err == nil && current.Manifest.IsTombstone() {
 		var newest chain.TenantID
 		if newest, err = startNewestLookup(ctx, store, name)(id); err == nil && newest != id {
 			current, err = readManifest(ctx, store, newest)
@@ -56,7 +56,7 @@ func readManifestByName(
 	if err != nil {
 		return nil, err
 	}
-	if current.Manifest.IsExpired() {
+	if current.Manifest.IsTombstone() {
 		return nil, failure.Errorf(failure.TenantNotFound, "tenant %q was deleted and its backup has expired", name)
 	}
 	return current.Manifest, nil

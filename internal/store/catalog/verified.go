@@ -62,7 +62,7 @@ func CheckNotRolledBack(ctx context.Context, store objectstore.Store, current *S
 	if current.Manifest.GetState() == manifest.Fence {
 		return nil
 	}
-	waitForBounds := parallel.Start(func() (struct{}, error) { return struct{}{}, CheckVersionBounds(ctx, store, current) })
+	waitForBounds := parallel.Start(func() (struct{}, error) { return struct{}{}, checkVersionBounds(ctx, store, current) })
 	err := CheckOwnershipNotRolledBack(ctx, store, current.Manifest)
 	_, boundErr := waitForBounds()
 	return cmp.Or(err, boundErr)

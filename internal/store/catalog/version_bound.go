@@ -114,7 +114,7 @@ func storeChangeBounds(ctx context.Context, store objectstore.Store, committed *
 
 func storeSettingsBound(ctx context.Context, store objectstore.Store, committed *Stored) error {
 	key := committed.witness.settingsBoundKey
-	if key == "" || committed.Manifest.IsExpired() || key == getSettingsBoundKey(committed.Manifest) {
+	if key == "" || committed.Manifest.IsTombstone() || key == getSettingsBoundKey(committed.Manifest) {
 		return nil
 	}
 	return raiseBound(ctx, store, key, committed.GetVersion())
@@ -147,22 +147,21 @@ func StoreLoadBound(ctx context.Context, store objectstore.Store, committed *Sto
 	return raiseBound(ctx, store, getLoadBoundKey(committed.Manifest.Tenant), committed.GetVersion())
 }
 
-// CheckVersionBounds returns damage if a bound shows that the store has rolled current back together with its witness.
-func CheckVersionBounds(ctx context.Context, store objectstore.Store, read interface{ getStored() *Stored }) error {
-	current := read.getStored()
+// checkVersionBounds returns damage if a bound shows that the store has rolled current back together with its witness.
+func checkVersionBounds(ctx context.Context, store objectstore.Store, current *Stored) error {
 	id, version := current.Manifest.Tenant, current.GetVersion()
 	return checkWithLoadBound(ctx, store, id, version, func() error {
 		return checkBound(ctx, store, id, getSettingsBoundKey(current.Manifest), version)
 	})
 }
 
-// CheckDeletionIsLatest is CheckVersionBounds for a deleted tenant, whose undeletion the store may have rolled back.
+// CheckDeletionIsLatest is checkVersionBounds for a deleted tenant, whose undeletion the store may have rolled back.
 // It sends no request for a live or expired one.
 func CheckDeletionIsLatest(ctx context.Context, store objectstore.Store, current *Stored) error {
 	if current.Manifest.GetState() != manifest.Deleted {
 		return nil
 	}
-	return CheckVersionBounds(ctx, store, current)
+	return checkVersionBounds(ctx, store, current)
 }
 
 // checkWithLoadBound runs check, and meanwhile compares version with the load and fallback bounds of id.
@@ -193,5 +192,3 @@ func checkBound(ctx context.Context, store objectstore.Store, id chain.TenantID,
 	}
 	return nil
 }
-
-func (v *Stored) getStored() *Stored { return v }

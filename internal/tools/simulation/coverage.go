@@ -120,7 +120,7 @@ var claimPattern = regexp.MustCompile(`claimed a tenant.* tenant_id=(\w+)`)
 func (r *run) countClaim(id chain.TenantID) {
 	stored, _ := r.manifests.Load(id)
 	current, _ := stored.(*manifest.Manifest)
-	if current == nil || current.IsExpired() {
+	if current == nil || current.IsTombstone() {
 		return
 	}
 	r.claims.Store(id.String(), current)

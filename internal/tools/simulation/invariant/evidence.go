@@ -123,7 +123,7 @@ func (m *Monitor) checkReleasedPins(node string, previous, next *manifest.Manife
 	for _, pin := range previous.Pins {
 		fork := m.manifests[pin.Fork]
 		isKept := slices.ContainsFunc(next.Pins, func(other manifest.Pin) bool { return other.Fork == pin.Fork })
-		if isKept || fork == nil || fork.IsExpired() || len(fork.Archives) > 0 || m.hasLostRecord(pin.Fork.KeyPrefix()) {
+		if isKept || fork == nil || fork.IsTombstone() || len(fork.Archives) > 0 || m.hasLostRecord(pin.Fork.KeyPrefix()) {
 			continue
 		}
 		oldest := fork.Generations[0]

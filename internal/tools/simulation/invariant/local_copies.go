@@ -90,7 +90,7 @@ func (m *Monitor) checkDatabaseIsProved(node, directory string) {
 	}
 	current := m.manifests[tenant]
 	position, isIntact := m.readPosition(node, directory)
-	if isIntact && !current.IsExpired() && position.Txid >= max(current.OldestBase().Txid, current.Horizon.Txid) {
+	if isIntact && !current.IsTombstone() && position.Txid >= max(current.OldestBase().Txid, current.Horizon.Txid) {
 		m.report("unread_replacement", "%s removes txid %d in %s, but has read no snapshot", node, position.Txid, directory)
 	}
 }
@@ -121,7 +121,7 @@ func (m *Monitor) checkOwnerIsHydrated(node, directory string) {
 // have reached the start of its ownership and generation. Another node may be following a head that is outdated.
 func (m *Monitor) checkNewStandby(process Process, directory string) {
 	current := m.findManifest(directory)
-	if current == nil || current.IsExpired() || current.Owner.Stream.Node != process.Node ||
+	if current == nil || current.IsTombstone() || current.Owner.Stream.Node != process.Node ||
 		m.installers[location{process.Node, directory}] == process {
 		return
 	}

@@ -24,7 +24,7 @@ func (m *Monitor) RecordClosedTime(tenant chain.TenantID, closedTime chain.Time)
 // checkClosedTime checks that no clock can give a commit of a new owner a time that has already resolved.
 func (m *Monitor) checkClosedTime(node string, previous, next *manifest.Manifest) {
 	closedTime := m.closedTimes[next.Tenant]
-	if next.Owner.Epoch <= previous.Owner.Epoch || next.Owner.ClosedTime >= closedTime || next.IsExpired() {
+	if next.Owner.Epoch <= previous.Owner.Epoch || next.Owner.ClosedTime >= closedTime || next.IsTombstone() {
 		return
 	}
 	// The only record of that time may have been in a pack that is lost.

@@ -42,7 +42,7 @@ type fixture struct {
 	disks      map[string]*memfs.Disk
 	files      vfs.FS
 	tenant     chain.TenantID
-	current    *catalog.Versioned
+	current    *catalog.Verified
 	horizons   map[chain.TenantID]chain.Txid
 	violations []lastcopy.Violation
 }
@@ -71,7 +71,7 @@ func newFixture(t *testing.T) *fixture {
 	return f
 }
 
-func (f *fixture) createManifest(tenant chain.TenantID, first manifest.Generation) *catalog.Versioned {
+func (f *fixture) createManifest(tenant chain.TenantID, first manifest.Generation) *catalog.Verified {
 	created, err := catalog.CreateManifest(f.t.Context(), f.store, &manifest.Manifest{
 		Tenant: tenant, Name: "shop", PageSize: pageSize, Compacted: first.Base, Generations: []manifest.Generation{first},
 	})
