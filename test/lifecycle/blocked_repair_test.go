@@ -8,7 +8,6 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
-	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 )
 
@@ -29,8 +28,7 @@ func TestRepairDoesNotWaitBehindARefusedSnapshot(t *testing.T) {
 		f.requireSuccess(f.admin.ExecuteSQL(f.ctx, name, "INSERT INTO items VALUES (1)"))
 		syncCtx, cancelSync := context.WithTimeout(f.ctx, 5*time.Minute)
 		defer cancelSync()
-		_, violation := f.admin.SyncTenant(syncCtx, name)
-		knownbug.ExpectFailure(f.t, "n2661", "deadline exceeded", violation)
+		f.requireSuccess(f.admin.SyncTenant(syncCtx, name))
 
 		f.refuseUploads()
 		f.requireSuccess(f.admin.SyncTenant(f.ctx, name))

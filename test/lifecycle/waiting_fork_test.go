@@ -12,7 +12,6 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/config"
-	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 )
 
@@ -34,14 +33,16 @@ func TestRepeatedSnapshotCallWithoutDiskSpaceAddsNoGeneration(t *testing.T) {
 func TestResetsOfAForkWithoutHydrationSpaceLeaveSpaceForItsWrites(t *testing.T) {
 	runWithForkThatExceedsTheDisk(t, func(f *fixture, fork adminapi.ForkResult) {
 		f.requireCode(failure.BacklogFull, f.requestSnapshotWithTimeout(fork))
-		var err error
-		for index := 0; err == nil && index < 12; index++ {
-			if _, err = f.admin.ExecuteSQL(f.ctx, fork.Name, "INSERT INTO items(payload) VALUES (zeroblob(5e6))"); err == nil {
-				_, err = f.admin.ResetFork(f.ctx, fork.Name, chain.Point{})
-			}
+		var undoTxids []chain.Txid
+		for range 12 {
+			f.requireSuccess(f.admin.ExecuteSQL(f.ctx, fork.Name, "INSERT INTO items(payload) VALUES (zeroblob(5e6))"))
+			result, err := f.admin.ResetFork(f.ctx, fork.Name, chain.Point{})
+			require.NoError(f.t, err)
+			undoTxids = append(undoTxids, result.UndoTxid)
 			time.Sleep(time.Minute) // The log is released.
 		}
-		knownbug.ExpectFailure(f.t, "n2683", "resource limit reached: disk", err)
+		require.NoError(f.t, f.restoreForkTxid(fork, undoTxids[0]))
+		require.NoError(f.t, f.restoreForkTxid(fork, undoTxids[11]))
 	})
 }
 

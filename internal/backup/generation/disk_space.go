@@ -60,7 +60,7 @@ func (s *Snapshotter) findNextPending(m *manifest.Manifest) (next *manifest.Gene
 // copyForkBase uploads the base of generation from the fork's source. Without the space for that, it
 // reads a repaired fork's base after each repair or verification, because nothing else lists the loss of the points that need it.
 func (s *Snapshotter) copyForkBase(ctx context.Context, generation *manifest.Generation) (manifest.Snapshot, error) {
-	uploaded, err := s.uploadFromBackup(ctx, s.Chain.NewReader(), generation.Base, generation.ID)
+	uploaded, err := s.uploadFromBackup(ctx, s.Chain.NewReader(), generation.Base, forkBaseDirectory, generation.ID)
 	if !restore.IsSpaceError(err) {
 		return uploaded, err
 	}

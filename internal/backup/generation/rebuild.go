@@ -32,7 +32,7 @@ func (s *Snapshotter) RebuildOldestSnapshot(ctx context.Context) error {
 	// A key is never reused.
 	name := oldest.ID + "-" + newRandomSuffix()
 	reader := restore.NewReader(s.Tenant.DataStore, &path, nil)
-	uploaded, err := s.uploadFromBackup(ctx, reader, oldest.Base, name)
+	uploaded, err := s.uploadFromBackup(ctx, reader, oldest.Base, rebuildDirectory, name)
 	if restore.IsSpaceError(err) {
 		err = cmp.Or(s.verifyBase(ctx, reader, oldest.Base.Txid), err)
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -18,6 +19,7 @@ import (
 	"bilberry.dev/bilberry/internal/backup/scheduler"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/progress"
 	"bilberry.dev/bilberry/internal/format/manifest"
 )
 
@@ -25,8 +27,9 @@ import (
 const maxViewFailureCount = 5
 
 var (
-	errViewLost  = errors.New("the snapshot view is missing or damaged")
-	errCancelled = errors.New("the snapshot is cancelled")
+	errViewLost        = errors.New("the snapshot view is missing or damaged")
+	errCancelled       = errors.New("the snapshot is cancelled")
+	errYieldedToRepair = errors.New("the upload keeps failing, and continues after the snapshot of a repair")
 )
 
 // ErrNoHydrationSpace marks an error of Database.OpenSnapshotView that leaves the view intact, however often it repeats.
@@ -76,7 +79,9 @@ type Snapshotter struct {
 }
 
 // NewID returns a unique generation identifier that starts with the UTC time.
-func NewID(now chain.Time) string { return now.AsTime().Format("20060102-150405-") + newRandomSuffix() }
+func NewID(now chain.Time) string {
+	return now.AsTime().Format(manifest.GenerationTimeLayout) + "-" + newRandomSuffix()
+}
 
 func newRandomSuffix() string { return strings.ToLower(rand.Text()[:12]) }
 
@@ -187,15 +192,20 @@ func (s *Snapshotter) FindSnapshotTime(m *manifest.Manifest, _ chain.Time) chain
 }
 
 // CompleteNextSnapshot is CompleteSnapshot for a repair's generation, or else for the next pending one.
-func (s *Snapshotter) CompleteNextSnapshot(ctx context.Context) error {
-	m := s.Committer.Manifest()
-	if repair := m.RepairGeneration(); repair != nil {
+func (s *Snapshotter) CompleteNextSnapshot(ctx context.Context) (err error) {
+	if m := s.Committer.Manifest(); m.RepairGeneration() == nil {
+		next := s.findNextPending(m)
+		if next == nil {
+			return nil
+		}
+		if err = s.CompleteSnapshot(ctx, next.ID); !errors.Is(err, errYieldedToRepair) {
+			return err
+		}
+	}
+	if repair := s.Committer.Manifest().RepairGeneration(); repair != nil {
 		return s.CompleteSnapshot(ctx, repair.ID)
 	}
-	if next := s.findNextPending(m); next != nil {
-		return s.CompleteSnapshot(ctx, next.ID)
-	}
-	return nil
+	return err
 }
 
 // CompleteSnapshot is RequireSnapshot, but also returns nil once it has cancelled the snapshot.
@@ -208,7 +218,22 @@ func (s *Snapshotter) CompleteSnapshot(ctx context.Context, generationID string)
 
 // RequireSnapshot returns nil once generationID, or the generation that supersedes it, has a snapshot. If the
 // database is lost, it cancels the snapshot and returns that damage. The caller makes one call at a time.
+// An upload that keeps failing yields to that of a repair.
 func (s *Snapshotter) RequireSnapshot(ctx context.Context, generationID string) error {
+	uploadCtx, cancel := progress.WithYield(ctx, func() bool {
+		m := s.Committer.Manifest()
+		// Once generationID is superseded, the upload is that of its successor, which may be the repair.
+		return m.RepairGeneration() != nil && m.RepairGeneration().ID != generationID && m.IsSnapshotPending(generationID)
+	})
+	defer cancel()
+	err := s.storeSnapshot(uploadCtx, generationID)
+	if err != nil && ctx.Err() == nil && progress.HasYielded(uploadCtx) {
+		return failure.Errorf(failure.Unavailable, "snapshot of generation %s: %w: %s", generationID, errYieldedToRepair, context.Cause(uploadCtx).Error())
+	}
+	return err
+}
+
+func (s *Snapshotter) storeSnapshot(ctx context.Context, generationID string) error {
 	generation := s.Committer.Manifest().FindGeneration(generationID)
 	err := s.uploadFromView(ctx, generation)
 	if !errors.Is(err, errViewLost) {
@@ -326,6 +351,9 @@ func (s *Snapshotter) RemoveFinishedViews(previous, current *manifest.Manifest) 
 		if generation.IsPending() && !current.IsSnapshotPending(generation.ID) {
 			RemoveView(s.Database, generation.ID)
 			s.removeScratchPath(s.getProgressPath(generation.ID))
+			if directory, err := s.Tenant.CreateScratchDirectory(); err == nil && generation.IsForkBase(s.Tenant.ID) {
+				s.removeScratchPath(filepath.Join(directory, forkBaseDirectory))
+			}
 		}
 	}
 }

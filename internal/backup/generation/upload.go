@@ -49,35 +49,53 @@ func RemoveView(database Database, generationID string) {
 	}
 }
 
-// uploadFromBackup restores base with reader to a scratch file, and uploads that under name.
+// The scratch directories of uploadFromBackup. Their names are fixed, so that an attempt removes what a crash has left.
+const (
+	rebuildDirectory  = "rebuild"
+	forkBaseDirectory = "fork-base"
+)
+
+// uploadFromBackup restores base with reader to a file in directoryName, and uploads that under name. An interrupted
+// upload of a fork's base leaves the file for the next call, because it may have become the last copy.
 func (s *Snapshotter) uploadFromBackup(
-	ctx context.Context, reader *restore.Reader, base chain.Position, name string,
-) (manifest.Snapshot, error) {
+	ctx context.Context, reader *restore.Reader, base chain.Position, directoryName, name string,
+) (uploaded manifest.Snapshot, _ error) {
 	options, err := s.Tenant.BuildRestoreOptions(ctx)
 	if err != nil {
-		return manifest.Snapshot{}, err
+		return uploaded, err
 	}
-	// The name is fixed, so that an attempt removes what a crash left of the previous one.
-	directory := filepath.Join(options.TempDirectory, "rebuild")
-	var uploaded manifest.Snapshot
-	err = s.ScratchLock.Run(ctx, func() error {
-		if err := errors.Join(options.FS.RemoveAll(directory), options.FS.Mkdir(directory)); err != nil {
-			return err
-		}
-		defer s.removeScratchPath(directory)
-		path := filepath.Join(directory, name)
-		if _, err := reader.ToFile(ctx, chain.AtTxid(base.Txid), path, options); err != nil {
-			return err
-		}
+	directory := filepath.Join(options.TempDirectory, directoryName)
+	path := filepath.Join(directory, name)
+	err = s.ScratchLock.Run(ctx, func() (err error) {
+		// A restore names its file only once that is complete, and the upload checks the pages against base.
 		file, err := vfs.Open(options.FS, path)
+		defer func() {
+			if err == nil || file == nil || ctx.Err() == nil || directoryName != forkBaseDirectory {
+				s.removeScratchPath(directory)
+			}
+		}()
 		if err != nil {
-			return err
+			if file, err = restoreScratchFile(ctx, reader, base.Txid, path, options); err != nil {
+				return err
+			}
 		}
 		source := fileSource{file: file, position: base, pageSize: reader.Manifest().PageSize}
 		uploaded, err = Upload(ctx, s.Tenant, name, base, source, s.getProgressPath(name))
 		return errors.Join(err, file.Close())
 	})
 	return uploaded, err
+}
+
+// restoreScratchFile replaces the content of the directory of path with the database at txid, and opens that.
+func restoreScratchFile(ctx context.Context, reader *restore.Reader, txid chain.Txid, path string, options restore.Options) (vfs.File, error) {
+	directory := filepath.Dir(path)
+	if err := errors.Join(options.FS.RemoveAll(directory), options.FS.Mkdir(directory)); err != nil {
+		return nil, err
+	}
+	if _, err := reader.ToFile(ctx, chain.AtTxid(txid), path, options); err != nil {
+		return nil, err
+	}
+	return vfs.Open(options.FS, path)
 }
 
 // getProgressPath returns "" if the scratch directory cannot be created. Progress only saves work.

@@ -17,11 +17,12 @@ type writeFailureKey struct{}
 
 // WithYield returns the context of work that holds one of a few slots. It ends with ErrYielded if one of the work's
 // writes keeps failing while hasWaiter is true. The write must have failed for longer than the work ran before it,
-// so a short fault does not discard a long upload.
+// so a short fault does not discard a long upload. An enclosing WithYield still applies.
 func WithYield(ctx context.Context, hasWaiter func() bool) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	startedAt := time.Now()
 	return context.WithValue(ctx, writeFailureKey{}, func(failingSince time.Time, cause error) {
+		RecordWriteFailure(ctx, failingSince, cause)
 		if time.Since(failingSince) >= max(minYieldDelay, failingSince.Sub(startedAt)) && hasWaiter() {
 			cancel(fmt.Errorf("%w: %s", ErrYielded, cause.Error()))
 		}

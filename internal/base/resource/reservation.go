@@ -1,7 +1,5 @@
 package resource
 
-import "math"
-
 // Reservation is an amount of a Pool that one piece of work may use. It is safe for concurrent use,
 // and may grow again after Release. A nil Reservation, or one of a nil Pool, grants everything and stays empty.
 type Reservation struct {
@@ -48,16 +46,6 @@ func (r *Reservation) Record(amount, written int64) { r.update(func() { r.set(am
 func (r *Reservation) GetAmount() (amount int64) {
 	r.update(func() { amount = r.amount })
 	return amount
-}
-
-// MeasureHeadroom returns the amount by which r may grow with priority. It counts as no refusal.
-func (r *Reservation) MeasureHeadroom(priority Priority) int64 {
-	if r == nil || r.pool == nil {
-		return math.MaxInt64
-	}
-	r.pool.lockAndMeasure()
-	defer r.pool.mutex.Unlock()
-	return max(0, r.pool.computeLimit(r, priority)-r.pool.totals[r.owner])
 }
 
 func (r *Reservation) resizeWithinLimit(priority Priority, computeAmount func() int64) (err error) {

@@ -161,6 +161,11 @@ func (h *hydration) getDamage() error {
 	return nil
 }
 
+// lacksDiskSpace reports whether the files stay sparse until the node has more space.
+func (h *hydration) lacksDiskSpace() bool {
+	return h.diskRefusal.Load() != nil && !h.executor.local.IsHydrated()
+}
+
 // confirmDamage is getDamage after another attempt, because a repair may have replaced the damaged object.
 func (h *hydration) confirmDamage(ctx context.Context) error {
 	if h.getDamage() == nil {

@@ -168,7 +168,8 @@ func (r *restoration) rebindName(_ context.Context, store objectstore.Store, nam
 }
 
 // preserveState takes the write lock, and completes the proof of the state that the restore replaces.
-// Except in a shared fork it starts a generation there, whose view also outlasts damage that follows the proof.
+// It starts a generation there, whose view also outlasts damage that follows the proof. A tenant that cannot
+// upload a snapshot, as a shared fork or for lack of hydration space, gets none: its views would fill the disk.
 func (r *restoration) preserveState(ctx context.Context) (err error) {
 	defer func() {
 		if err != nil {
@@ -196,7 +197,7 @@ func (r *restoration) preserveState(ctx context.Context) (err error) {
 		return r.publishThrough(ctx, undo.Txid)
 	})
 	tenantBackup := r.tenant.getBackup()
-	if tenantBackup.Manifest().IsShared() {
+	if tenantBackup.Manifest().IsShared() || r.tenant.executor.hydration.lacksDiskSpace() {
 		err = stopWriters()
 	} else {
 		err = tenantBackup.StartRestoreGeneration(ctx, stopWriters)

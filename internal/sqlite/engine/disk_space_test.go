@@ -10,7 +10,6 @@ import (
 	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 	"bilberry.dev/bilberry/internal/sqlite/engine/enginetest"
-	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 )
 
 func openOnDisk(t *testing.T, capacityBytes int64) (*enginetest.Fixture, *engine.Session, *resource.Pool) {
@@ -103,7 +102,7 @@ func TestEvictedReadTransactionIsAborted(t *testing.T) {
 		executeAll(t, writer, "UPDATE items SET value = randomblob(length(value) + 1)")
 		require.NoError(t, fixture.Store.Checkpoint(t.Context()))
 	}
-	fixture.Store.RecordSpaceRefusal()
+	require.Error(t, fixture.Store.ReserveForWriter(func() error { return resource.ErrExhausted }))
 	require.NoError(t, fixture.Store.Checkpoint(t.Context()))
 
 	const sql = "SELECT max(length(hex(value))) / 2 FROM items"
@@ -130,5 +129,5 @@ func TestSecondReadContinuesWhileEveryWriteFits(t *testing.T) {
 	require.Zero(t, disk.GetUsage().RefusedCount)
 
 	_, err := second.Execute(t.Context(), &engine.Statement{SQL: "SELECT max(length(hex(value))) FROM items"}, nil)
-	knownbug.ExpectFailure(t, "n2681", "the read was ended", err)
+	require.NoError(t, err)
 }

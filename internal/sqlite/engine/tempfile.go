@@ -125,10 +125,14 @@ func (s *fileSystem) reserveTempSpace(addedBytes int64) error {
 		priority = resource.High
 	}
 	s.tempSpace.Record(s.reservedBytes, s.diskBytes)
-	if err := s.tempSpace.ResizeWithPriority(priority, neededBytes); err != nil {
-		if main.transaction != nil {
-			main.database.store.RecordSpaceRefusal()
-		}
+	reserve := func() error { return s.tempSpace.ResizeWithPriority(priority, neededBytes) }
+	var err error
+	if main.transaction != nil {
+		err = main.database.store.ReserveForWriter(reserve)
+	} else {
+		err = reserve()
+	}
+	if err != nil {
 		return newError(CodeFull, "a temporary file cannot grow: %s", err.Error())
 	}
 	s.reservedBytes = neededBytes

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+
+	"bilberry.dev/bilberry/internal/base/resource"
 )
 
 // checkpoint is the plan to bring the database file to one state.
@@ -47,13 +49,21 @@ func (s *Store) withCheckpointLock(ctx context.Context, action func(context.Cont
 // runCheckpoint needs checkpointLock.
 func (s *Store) runCheckpoint(ctx context.Context) error {
 	defer s.resetCheckpointSpace()
-	if err := s.reclaimUndoSpace(); err != nil {
-		slog.Warn("shrinking the shared undo file failed", "path", s.directory.path, "error", err)
+	reclaimSpace := func(wasRefused bool) {
+		if err := s.reclaimUndoSpace(wasRefused); err != nil {
+			slog.Warn("shrinking the shared undo file failed", "path", s.directory.path, "error", err)
+		}
 	}
+	reclaimSpace(false)
 	// A journal that the header may name must be applied before it is replaced.
 	err := s.applyJournaled(ctx)
 	if err == nil {
 		err = s.journalCurrentState(ctx)
+		if errors.Is(err, resource.ErrExhausted) && s.hasEvictableState() {
+			// A failed checkpoint would refuse writers until its retry.
+			reclaimSpace(true)
+			err = s.journalCurrentState(ctx)
+		}
 	}
 	if err == nil {
 		err = s.applyJournaled(ctx)

@@ -1,6 +1,9 @@
 package pagestore
 
 import (
+	"context"
+	"time"
+
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/resource"
 )
@@ -11,7 +14,10 @@ const (
 	undoAllowanceDivisor = 16
 )
 
-// ErrEvicted reports a read of a View that a checkpoint has ended.
+// maxEvictionWait is how long a refused writer waits for the running checkpoint, before it can end readers.
+const maxEvictionWait = 5 * time.Second
+
+// ErrEvicted reports a read of a View that was ended after a refusal of disk space.
 var ErrEvicted error = failure.Errorf(failure.BacklogFull,
 	"%w: the read was ended, because writes need the disk space of its old page images; repeat it on a new stream",
 	resource.ErrExhausted)
@@ -40,13 +46,34 @@ func (v *viewState) releaseEvictableReference() {
 	}
 }
 
-// RecordSpaceRefusal states that the writer was refused disk space. A checkpoint then releases what undo images can spare.
-func (s *Store) RecordSpaceRefusal() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.recordSpaceRefusalLocked()
+// ReserveForWriter calls reserve, which grows a reservation of the writer. If that is refused, it ends
+// the evictable readers whose undo images exceed their allowance, and calls reserve once more.
+func (s *Store) ReserveForWriter(reserve func() error) error {
+	err := reserve()
+	if err != nil && s.hasEvictableState() {
+		// The writer has no context, and the holder of the lock may be waiting for the disk.
+		ctx, cancel := context.WithTimeout(s.lifetime, maxEvictionWait)
+		defer cancel()
+		if s.withCheckpointLock(ctx, func(context.Context) error { return s.reclaimUndoSpace(true) }) == nil {
+			err = reserve()
+		}
+	}
+	if err != nil {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.recordSpaceRefusalLocked()
+	}
+	return err
 }
 
+func (s *Store) hasEvictableState() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	candidates, _ := s.partitionStatesLocked()
+	return len(candidates) > 0
+}
+
+// recordSpaceRefusalLocked makes a checkpoint release what undo images can spare.
 func (s *Store) recordSpaceRefusalLocked() {
 	if len(s.states) > 0 && s.states[0].position.Txid < s.position.Txid {
 		s.scheduler.wasSpaceRefused = true
@@ -54,15 +81,18 @@ func (s *Store) recordSpaceRefusalLocked() {
 	}
 }
 
-// reclaimUndoSpace evicts states, oldest first, until their images take no more space than remains for the writer,
-// or after a refusal no more than their minimum allowance. It needs checkpointLock.
-func (s *Store) reclaimUndoSpace() error {
+// reclaimUndoSpace evicts states after a refusal of space, this or a recorded one, oldest
+// first, until their images take no more than their allowance. It needs checkpointLock.
+func (s *Store) reclaimUndoSpace(wasRefused bool) error {
 	s.mutex.Lock()
-	wasRefused := s.scheduler.wasSpaceRefused
+	wasRefused = wasRefused || s.scheduler.wasSpaceRefused
 	s.scheduler.wasSpaceRefused = false
 	allowedBytes := max(minUndoAllowance, s.computeStoredSize(int64(s.position.PageCount))/undoAllowanceDivisor)
 	candidates, exempt := s.partitionStatesLocked()
 	s.mutex.Unlock()
+	if !wasRefused {
+		return s.sharedUndo.shrinkFile(s.pageSize, false)
+	}
 
 	var privateCount, exemptSharedCount int64
 	for _, state := range exempt {
@@ -77,15 +107,11 @@ func (s *Store) reclaimUndoSpace() error {
 	isExceeded := func() bool {
 		return s.computeStoredSize(privateCount+max(0, s.sharedUndo.countImages()-exemptSharedCount)) > allowedBytes
 	}
-	if !wasRefused && isExceeded() {
-		allowedBytes = max(allowedBytes, s.space.checkpoint.MeasureHeadroom(resource.High))
-	}
-	index := 0
-	for ; index < len(candidates) && isExceeded(); index++ {
+	for index := 0; index < len(candidates) && isExceeded(); index++ {
 		candidates[index].evictReaders()
 		privateCount -= privateCounts[index]
 	}
-	return s.sharedUndo.shrinkFile(s.pageSize, wasRefused || index > 0)
+	return s.sharedUndo.shrinkFile(s.pageSize, true)
 }
 
 // partitionStatesLocked returns the outdated states that only evictable views read, oldest first, and the other

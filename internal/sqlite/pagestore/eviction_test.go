@@ -3,7 +3,6 @@ package pagestore
 import (
 	"errors"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -67,9 +66,9 @@ func TestViewsAreEvictedOnlyOnceSpaceIsRefused(t *testing.T) {
 		f.checkView(view)
 	}
 	pool.SetCapacity(pool.GetUsage().Reserved)
-	require.ErrorIs(t, f.tryCommit(2, rewrittenPageCount, rewrittenPageCount), resource.ErrExhausted)
-	require.Eventually(t, func() bool { return pool.GetUsage().Reserved < 12<<20 }, time.Minute, time.Millisecond)
 	f.commitPages(2, rewrittenPageCount, rewrittenPageCount)
+	require.EqualValues(t, 1, pool.GetUsage().RefusedCount, "the writer repeats its reservation")
+	require.Less(t, pool.GetUsage().Reserved, int64(16<<20))
 	require.Zero(t, f.countEvictedViews(views[:1]))
 	require.GreaterOrEqual(t, f.countEvictedViews(views[1:]), 7)
 }

@@ -87,12 +87,11 @@ func (t *Transaction) reserveSpace(addedCount int, pageCount uint32) error {
 	if t.isReplay {
 		// The transaction is durable, so refusing it would only keep the database from opening.
 		space.writer.ForceResize(reservedBytes)
-	} else if err := space.writer.ResizeWithPriority(priority, reservedBytes); err != nil {
+	} else if err := s.ReserveForWriter(func() error { return space.writer.ResizeWithPriority(priority, reservedBytes) }); err != nil {
 		space.wasWriterRefused = true
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.requestCheckpointLocked() // It releases the space of the earlier transactions.
-		s.recordSpaceRefusalLocked()
 		return err
 	}
 	space.writerBytes, space.writerPriority = reservedBytes, priority
