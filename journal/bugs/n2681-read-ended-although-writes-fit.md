@@ -6,6 +6,6 @@
 
 **Cause.** A checkpoint ends readers once their undo images exceed the space that remains for writes. It cannot know what later writes will need.
 
-**Open.** No fix was tried. Ending readers only after a refusal would refuse the writes of n2392's test again. The fix of n2392 stays, because a read-only token could otherwise block its tenant's writes, while an ended read can be repeated. A run with 140 ended reads and 6 kills found no wrong read, export, fork or restore.
+**Fix.** No checkpoint ends a reader in advance. A writer whose reservation is refused, for pages or for a temporary file, takes the checkpoint lock, ends the readers beyond their allowance, and reserves again; a checkpoint that is refused undo space does the same. So the write that n2392 protects is not refused either. The fix of n2392 had rejected this because a page write cannot wait for that lock. It now waits at most 5 s, and only if a reader could be ended and the write would otherwise fail.
 
-**Test.** `TestSecondReadContinuesWhileEveryWriteFits` in `internal/sqlite/engine`, expected to fail.
+**Test.** `TestSecondReadContinuesWhileEveryWriteFits` in `internal/sqlite/engine`. `TestViewsAreEvictedOnlyOnceSpaceIsRefused` expected one refused write, and now expects none.

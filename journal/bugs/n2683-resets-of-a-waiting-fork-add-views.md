@@ -6,6 +6,8 @@
 
 **Cause.** The call ends the sharing, so each reset adds an undo snapshot. None can be uploaded before the hydration, and each one's view keeps its own copy of the pages that change.
 
-**Open.** No fix was tried. A view may be the only intact copy of its undo point, so it cannot be dropped without the proof that the backup has that state.
+**Fix.** While the hydration is refused its space, a restore or reset starts no generation, exactly as in a shared fork. It still restores the replaced state from the store before it overwrites it, so no view is dropped without that proof: none is made.
 
-**Test.** `TestResetsOfAForkWithoutHydrationSpaceLeaveSpaceForItsWrites` in `test/lifecycle`, expected to fail.
+Reserving the hydration's space before `snapshot` ends the sharing was the other option. It would have left the same pile of views after the other three ends of sharing (damage, replay cost and making the fork permanent), which cannot be refused, and would have withdrawn the documented retry of a refused snapshot.
+
+**Test.** `TestResetsOfAForkWithoutHydrationSpaceLeaveSpaceForItsWrites` in `test/lifecycle`.
