@@ -11,13 +11,16 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/vfs/memfs"
+	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 )
 
 // Recovery finishes such a creation if the name is free by then, so its client must not be told that it was refused.
 func TestCreationThatLosesItsNameButIsNotMarkedDeletedHasAnUnknownOutcome(t *testing.T) {
-	runScenario(t, func(f *fixture) {
+	settings := config.Default()
+	settings.ShutdownTimeout = 32 * time.Second // The stop interrupts the creation.
+	runWithSettings(t, settings, func(f *fixture) {
 		winner, err := f.admin.CreateTenant(f.ctx, "winner", adminapi.CreateRequest{})
 		require.NoError(f.t, err)
 		store, err := f.OpenStore(f.ctx)

@@ -62,6 +62,7 @@ func drawPlan(random *rand.Rand) plan {
 	if random.IntN(6) == 0 {
 		p.maxWastedLogBytes = 32 << 10
 	}
+	p.settings.ShutdownTimeout = stopTimeout - 30*time.Second // The manual allows a stop 30 s more.
 	p.settings.BackgroundWorkers = 2
 	p.settings.Retention = pickOne(random, p.settings.Retention, p.settings.Retention, 40*time.Second, 90*time.Second)
 	p.settings.GCGrace = pickOne(random, p.settings.GCGrace, 2*time.Second, 10*time.Second)
