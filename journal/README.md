@@ -50,6 +50,7 @@ Reviews and runs: [Review of imports, configuration, SQL replies and store error
 - [Quiet nodes and an outdated copy of the store](outdated-store-copies.md)
 - [One index per stream](stream-index.md)
 - [The seal](stream-seal.md)
+- [A seal depends only on its stream](seal-depends-only-on-its-stream.md)
 - [Bulk transactions, backlogs and outages](stream-bulk.md)
 - [Txids after an accepted loss](accepted-loss.md)
 

@@ -18,6 +18,6 @@ That copy followed the publication of the commits, and a sealer made none. Packs
 
 The cost: three more parallel GETs for a timestamp without the owner. During a clock fault, packs wait for a manifest write too, an unwritable manifest holds its tenant's backup, and a seal takes up to 4 s longer.
 
-**Still open:** The loss of every object of the record while the manifest has no copy. A seal, and an owner that must resolve a timestamp, go on without an unwritable manifest; a seal that waited would stop every tenant of the node for one key. A former owner cannot write the manifest, and an earlier release did not. For these two, the store then looks as it does without a clock fault. Ranges in the stream would close only the first two, need a new format, and were not built. Nor was a record for every tenant, whose loss would permanently refuse every timestamp of a tenant that never had a clock fault.
+**Closed** in format 5: ranges are in the stream until the manifest has them, and no time record is written. See [A seal depends only on its stream](../seal-depends-only-on-its-stream.md).
 
-**Test:** `TestDestroyedTimeRecordStillRefusesItsTimestamps`, `TestLossOfATimeRecordAndItsWitnessSelectsNoOtherCommit`, `TestLossOfATimeRecordBeforeItsCopyInTheManifestSelectsNoOtherCommit`, `TestSealFollowsTheCopyOfItsRangesInTheManifest`. `TestLossOfATimeRecordThatASealerCouldNotCopySelectsNoOtherCommit` is expected to fail.
+**Test:** `TestRangesReachTheManifestWithoutATimeRecord`, `TestUnwritableManifestDuringARecoverySelectsNoOtherCommit`, `TestRangeOnlyInATimeRecordOfFormat4ReachesTheManifest`.

@@ -19,11 +19,13 @@ The last two fixes were measured together, with one client and the emulator's S3
 
 A replica cannot make that comparison itself: to it, a late time in a message equals a delayed message, so it would refuse timestamps after faults of the network alone. The same rules out a bound from the replica's receipt time, and a frame that only the owner's disk holds has none. A closed time that trails the last answer would need no HEAD, but readers of every release take every time before a published commit as closed.
 
-**Still open:** In two cases no remaining clock or object differs from a run without a clock fault. P3 requires an answer in that run, and P6 requires commits without the store, so no fix exists.
+**Two cases stayed open at first.** In them no remaining clock or object differs from a run without a clock fault. P3 requires an answer in that run, and P6 requires commits without the store, so no fix seemed to exist.
 
 - The owner and the replica that confirms the commit are both paused with their clocks, or there is no replica. The owner crashes before it has stored the range, and the node that seals the log has a correct clock. That equals a commit, a slow upload, a crash and a downtime.
 - Every clock, including the store's, is wrong by the same amount: after a step while the node was down, or after a step back whose correction no running node sees. That equals correct clocks.
 
+The first is now closed by a refusal, which P3 allows since format 5. The second is assumption A2. Both are in [A seal depends only on its stream](../seal-depends-only-on-its-stream.md).
+
 An answer shows only a pause that is longer than its own delay. [A later answer](n652-slow-answer-hides-a-pause.md) gives a shorter one its range.
 
-**Test:** `test/lifecycle/{pause,suspension,uncertain_time,closed_time}_test.go`, `log/nodelog/commit_time_test.go`. `TestReadingOfTheStoreClockKeepsTheLagUnderTwoSeconds` covers a store with 200 ms of latency, and a refused or hung HEAD. `TestClockErrorThatNoRemainingClockShowsSelectsNoOtherCommit` is expected to fail.
+**Test:** `test/lifecycle/{pause,suspension,uncertain_time,closed_time}_test.go`, `log/nodelog/commit_time_test.go`. `TestReadingOfTheStoreClockKeepsTheLagUnderTwoSeconds` covers a store with 200 ms of latency, and a refused or hung HEAD. `TestPauseAndCrashBeforeTheStoreAnswersSelectNoOtherCommit` covers the first of the two cases.

@@ -14,6 +14,6 @@ The cost: the other tenants' lag grows by 0.5 s once, and the replicas keep the 
 
 If both are unwritable, the sealer's [copy in the manifest](e609-lost-time-record-reads-as-absent.md) is enough. A command of an earlier release misses it if it has read the manifest just before that seal.
 
-**Still open.** A seal waits while the register, the fallback and the manifest are all unwritable. Without the range it would let a timestamp select a wrong commit. A seal that carries ranges would need a new stream format, and was not built.
+**Closed** in format 5: packs and seals hold their ranges, and omit no tenant. See [A seal depends only on its stream](../seal-depends-only-on-its-stream.md).
 
-**Test.** `TestUnwritableTimeRecordStopsNoOtherBackup`, `TestUnwritableTimeRegisterStopsNoRecovery`, `TestUnwritableTimeRegisterAndWitnessStopNoRecovery`. `TestUnwritableTimeRecordAndManifestStopNoRecovery` is expected to fail.
+**Test.** `TestUnwritableKeysOfATenantStopNoBackupDuringAClockFault`, `TestUnwritableKeysOfATenantStopNoRecovery`.

@@ -1,4 +1,4 @@
-# n2007. One tenant's unshipped transaction kept the log of all (open)
+# n2007. One tenant's unshipped transaction kept the log of all
 
 **Found by:** an independent tester
 
@@ -6,6 +6,6 @@
 
 **Cause.** The owner and its replicas trim the log only below the first unshipped entry of any tenant. Backpressure counts only the records that are not released, so it does not see the rest.
 
-**Fix.** Open, and not attempted. Counting those bytes would refuse every tenant's writes sooner. A fix has to ship the transaction under another key, as for n2008.
+**Fix.** From format 5 the transaction goes under the stream's prefix. See [A seal depends only on its stream](../seal-depends-only-on-its-stream.md).
 
-**Test.** `TestUnshippedTransactionDoesNotKeepTheLogOfOtherTenants` in `test/lifecycle` is expected to fail.
+**Test.** `TestUnshippedTransactionDoesNotKeepTheLogOfOtherTenants` in `test/lifecycle`.

@@ -1,4 +1,4 @@
-# n2008. One tenant's unshipped transaction blocked the failover of all (open)
+# n2008. One tenant's unshipped transaction blocked the failover of all
 
 **Found by:** an independent tester
 
@@ -6,6 +6,6 @@
 
 **Cause.** A seal uploads the unshipped transactions of every tenant first, and no tenant is claimed before the seal.
 
-**Fix.** Open, and not attempted. `sealer.uploadSegments` must finish before the seal, which voids whatever it does not reference. The seal would have to store the transaction outside the tenant's prefix. Restores, compaction, collection and the orphan sweep would then have to handle such a segment, which needs a new format. Sealing without the transaction would lose an acknowledged write.
+**Fix.** From format 5 the transaction goes under the stream's prefix. See [A seal depends only on its stream](../seal-depends-only-on-its-stream.md).
 
-**Test.** `TestUnshippedTransactionDoesNotBlockTheFailoverOfOtherTenants` in `test/lifecycle` is expected to fail.
+**Test.** `TestUnshippedTransactionDoesNotBlockTheFailoverOfOtherTenants` in `test/lifecycle`.

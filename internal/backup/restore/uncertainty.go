@@ -183,7 +183,7 @@ func (c candidates) newError(limit chain.Time) error {
 		others += ", or the tenant did not exist yet"
 	}
 	refusal := failure.Errorf(failure.TimestampUncertain,
-		"clocks disagreed or jumped, so the last commit at or before %s is one of txids %d to %d%s; select one by txid",
+		"clocks disagreed, jumped or were not checked before a crash, so the last commit at or before %s is one of txids %d to %d%s; select one by txid",
 		limit, c.first.Txid, c.last.Txid, others)
 	refusal.FromTxid, refusal.ToTxid = &fromTxid, toTxid
 	return refusal

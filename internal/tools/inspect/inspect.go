@@ -72,6 +72,7 @@ var formats = []format{
 	{"change-witnesses/*", "manifest_witness", false, decodeWitness},
 	{"ownerships/*/*", "ownership_marker", false, decodeWitness},
 	{"manifest-bounds/*/*", "version_bound", false, decodeWith(catalog.DecodeVersionBound)},
+	{"streams/*/*/segments/*/*", "segment", false, decodeBlocks},
 	{"streams/*/*/index.[01]", "stream_index", true, decodeWith(pack.DecodeIndex)},
 	{"streams/*/*/abandoned", "stream_marker", false, decodeWith(pack.DecodeIndex)},
 	{"streams/*/*/collected", "stream_marker", false, decodeWith(pack.DecodeIndex)},

@@ -100,18 +100,24 @@ func (j *Judge) checkUncertainTimestamp(t *tenant, call *history.Call) {
 	}
 }
 
-// mayLackClockEvidence reports whether two machines were down around the commits that call leaves in doubt: after the
-// last write that it takes for certain, and before the first write after its candidates.
+// clockCheckDelay is how long after a commit's publication an answer of the store has checked its time.
+const clockCheckDelay = 10 * time.Second
+
+// mayLackClockEvidence reports whether two machines were down around the commits that call leaves
+// in doubt: after the last write that it takes for certain, and before those commits were published and checked.
 func (j *Judge) mayLackClockEvidence(t *tenant, call *history.Call) bool {
 	var start time.Time
-	end := call.End
 	for _, observed := range t.heads {
-		switch write := observed.call; {
-		case write.Kind != history.Write:
-		case call.Err.FromTxid != nil && observed.txid <= *call.Err.FromTxid && write.Start.After(start):
-			start = write.Start
-		case call.Err.ToTxid != nil && observed.txid > *call.Err.ToTxid && write.End.Before(end):
-			end = write.End
+		isCertain := call.Err.FromTxid != nil && observed.txid <= *call.Err.FromTxid
+		if isCertain && observed.call.Kind == history.Write && observed.call.Start.After(start) {
+			start = observed.call.Start
+		}
+	}
+	end := call.End
+	for _, status := range t.statuses {
+		isPublished := call.Err.ToTxid != nil && status.Status.BackupTxid >= *call.Err.ToTxid
+		if checkedAt := status.End.Add(clockCheckDelay); isPublished && checkedAt.Before(end) {
+			end = checkedAt
 		}
 	}
 	machines := map[string]bool{}
