@@ -20,6 +20,7 @@ import (
 	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
 	"bilberry.dev/bilberry/internal/store/register"
 	"bilberry.dev/bilberry/internal/tools/devcluster"
+	"bilberry.dev/bilberry/internal/tools/devcluster/clustertest"
 )
 
 var manifestPathPattern = regexp.MustCompile(`/tenants/([0-9a-f]{32})/manifest\.0$`)
@@ -57,7 +58,10 @@ func (f *fixture) startWriteHoldingProxy(node *devcluster.Process, isSelected fu
 		writer.WriteHeader(http.StatusServiceUnavailable)
 	}))
 	f.t.Cleanup(server.Close)
-	node.Command = append(node.Command, "--set=store_url="+strings.Replace(f.Info.Store.URL, f.Info.Store.Endpoint, server.URL, 1))
+	proxyURL := strings.Replace(f.Info.Store.URL, f.Info.Store.Endpoint, server.URL, 1)
+	output, err := clustertest.NewCommand(f.t, f.Cluster, "store", "add-url", "--store", f.Info.Store.URL, proxyURL).CombinedOutput()
+	require.NoError(f.t, err, "%s", output)
+	node.Command = append(node.Command, "--set=store_url="+proxyURL)
 	require.NoError(f.t, node.Restart(f.t.Context()))
 	return proxy
 }

@@ -117,7 +117,7 @@ func TestRemovalOfALostNodeUnblocksAnEmptiedBucket(t *testing.T) {
 		f.requireCode(failure.Unavailable, err)
 
 		f.requireSuccess(f.admin.RemoveNode(f.ctx, lost.ID))
-		f.requireRebuiltTenant()
+		f.requireContinuationAfterGap(2, 3) // The owner cannot know that the node has stayed down during its pause.
 		f.requireSuccess(f.admin.CreateTenant(f.ctx, "unused", adminapi.CreateRequest{}))
 	})
 }

@@ -10,43 +10,55 @@ import (
 	"bilberry.dev/bilberry/internal/control/peer"
 )
 
+// Replies are the responses of the other nodes.
+type Replies[Response any] struct {
+	Responses []Response
+	// SilentNodes did not answer and did not have to. Their silence denies nothing.
+	SilentNodes []string
+}
+
 // CallPossibleOwners invokes method on every other node. It fails unless each one that may own tenants answers.
 func CallPossibleOwners[Request, Response any](
 	ctx context.Context, router *Router, method peer.Method[Request, Response], request Request,
-) ([]Response, error) {
+) (Replies[Response], error) {
 	return callNodes(ctx, router, method, request, router.membership.mayServeTenants)
 }
 
 // CallOtherNodes is CallPossibleOwners, but fails unless every node that is not removed answers.
 func CallOtherNodes[Request, Response any](
 	ctx context.Context, router *Router, method peer.Method[Request, Response], request Request,
-) ([]Response, error) {
+) (Replies[Response], error) {
 	return callNodes(ctx, router, method, request, func(context.Context, string) bool { return true })
 }
 
 func callNodes[Request, Response any](
 	ctx context.Context, router *Router, method peer.Method[Request, Response], request Request,
 	mustAnswer func(ctx context.Context, node string) bool,
-) (responses []Response, _ error) {
+) (replies Replies[Response], _ error) {
 	var mutex sync.Mutex
 	var group errgroup.Group
 	group.SetLimit(readConcurrency)
 	for _, node := range router.membership.loadRing(ctx, recordLifetime)[1:] {
 		group.Go(func() error {
-			if router.membership.getMember(node).record.Removed {
-				return nil
+			var response Response
+			isAnswered := false
+			if !router.membership.getMember(node).record.Removed {
+				var err error
+				response, err = Call(ctx, router.membership, node, method, request)
+				if isAnswered = err == nil; !isAnswered && mustAnswer(ctx, node) {
+					return fmt.Errorf("node %s gives no answer: %w", node, err)
+				}
 			}
-			response, err := Call(ctx, router.membership, node, method, request)
-			if err == nil {
-				mutex.Lock()
-				defer mutex.Unlock()
-				responses = append(responses, response)
-			} else if mustAnswer(ctx, node) {
-				return fmt.Errorf("node %s gives no answer: %w", node, err)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if isAnswered {
+				replies.Responses = append(replies.Responses, response)
+			} else {
+				replies.SilentNodes = append(replies.SilentNodes, node)
 			}
 			return nil
 		})
 	}
 	err := group.Wait()
-	return responses, err
+	return replies, err
 }

@@ -11,6 +11,15 @@ import (
 // ListKnownNodes returns this node's id and then those of the others that it has heard of, removed ones too, without I/O.
 func (m *Membership) ListKnownNodes() []string { return m.getRing() }
 
+// AddKnownNodes adds nodes, which another node has heard of, to ListKnownNodes. It reports whether any was new.
+func (m *Membership) AddKnownNodes(nodes []string) bool {
+	previousCount := len(m.getRing())
+	for _, node := range nodes {
+		m.updateMember(node, func(*member) {})
+	}
+	return len(m.getRing()) > previousCount
+}
+
 // ListProvedPeers returns, in ring order, the nodes that have answered or sent a probe, and so have used this node's store.
 func (m *Membership) ListProvedPeers() (nodes []string) {
 	for _, node := range m.getRing()[1:] {

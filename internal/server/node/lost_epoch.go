@@ -13,6 +13,7 @@ import (
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/peer"
 	"bilberry.dev/bilberry/internal/control/tenant"
+	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/register"
@@ -43,20 +44,52 @@ type epochOutcome struct {
 	IsAbandoned bool
 	// TakenTenants have had a later owner.
 	TakenTenants []chain.TenantID
+	// ClaimsWithoutGap is set while this node would claim the tenants from an index that records no loss.
+	ClaimsWithoutGap bool
+	// KnownNodes may include a successor that the caller has never heard of, and whose record is lost.
+	KnownNodes []string
+}
+
+// askForOutcomes is call, and fails if a node has learned of another that was not asked.
+func (n *node) askForOutcomes(
+	ctx context.Context, request epochOutcomeRequest,
+	call func(context.Context, *cluster.Router, peer.Method[epochOutcomeRequest, epochOutcome], epochOutcomeRequest) (outcomeReplies, error),
+) (outcomeReplies, error) {
+	replies, err := call(ctx, n.router, epochOutcomeMethod, request)
+	for _, outcome := range replies.Responses {
+		if n.membership.AddKnownNodes(outcome.KnownNodes) && err == nil {
+			err = errors.New("the other nodes know of a node that has not been asked yet")
+		}
+	}
+	return replies, err
+}
+
+type outcomeReplies = cluster.Replies[epochOutcome]
+
+// checkGapIsCertain precedes a rewrite with a loss. A cached index without that loss lasts a minute.
+func (n *node) checkGapIsCertain(ctx context.Context, id chain.StreamID, replies outcomeReplies) error {
+	own, _ := n.packs.ReadAbandonedIndex(ctx, id)
+	if lacksLoss(own) || slices.ContainsFunc(replies.Responses, func(outcome epochOutcome) bool { return outcome.ClaimsWithoutGap }) {
+		return fmt.Errorf("nodes %q may have committed to the tenants of stream %s, and an index of that stream without this loss is still in use",
+			replies.SilentNodes, id)
+	}
+	return nil
+}
+
+func lacksLoss(abandoned *pack.Index) bool {
+	return abandoned != nil && abandoned.FindLoss(abandoned.Epoch) == nil
 }
 
 func (n *node) reportEpochOutcome(ctx context.Context, request epochOutcomeRequest) (outcome epochOutcome, err error) {
-	if request.IgnoresIndex {
-		outcome.TakenTenants, err = n.listTakenTenants(request.Tenants)
-		return outcome, err
+	if !request.IgnoresIndex {
+		if _, err := stream.ReadIndex(ctx, n.store, request.Stream); !stream.IsIndexLost(err) {
+			return epochOutcome{IsContinued: true}, err
+		}
+		outcome.IsContinued = n.replication.KnowsLaterEpoch(request.Stream, request.Epoch)
 	}
-	if _, err := stream.ReadIndex(ctx, n.store, request.Stream); !stream.IsIndexLost(err) {
-		return epochOutcome{IsContinued: true}, err
-	}
-	outcome.IsContinued = n.replication.KnowsLaterEpoch(request.Stream, request.Epoch)
 	// These checks have the order of the steps of a claim, so none passes unseen.
 	cached, _ := n.packs.ReadAbandonedIndex(ctx, request.Stream)
-	outcome.IsAbandoned = cached != nil
+	outcome.IsAbandoned, outcome.ClaimsWithoutGap, outcome.KnownNodes = cached != nil, lacksLoss(cached), n.membership.ListKnownNodes()
 	outcome.TakenTenants, err = n.listTakenTenants(request.Tenants)
 	return outcome, err
 }
@@ -98,13 +131,13 @@ func (n *node) recreateLostEpoch(ctx context.Context, ended *incarnation) error 
 	if err != nil || stored.RegistrationID != "" && stored.RegistrationID != n.membership.Self().RegistrationID {
 		return err // checkStore refuses the store of another cluster.
 	}
-	outcomes, err := cluster.CallPossibleOwners(ctx, n.router, epochOutcomeMethod, request)
+	replies, err := n.askForOutcomes(ctx, request, cluster.CallPossibleOwners)
 	if err != nil {
 		return fmt.Errorf("the store has lost stream %s, and only the other nodes know whether they have taken its tenants. "+
 			"Do not restart this node; if another is gone for good, run `bilberry node remove` for it: %w", request.Stream, err)
 	}
 	isAbandoned := false
-	for _, outcome := range outcomes {
+	for _, outcome := range replies.Responses {
 		if outcome.IsContinued {
 			return nil
 		}
@@ -113,7 +146,15 @@ func (n *node) recreateLostEpoch(ctx context.Context, ended *incarnation) error 
 			return slices.Contains(outcome.TakenTenants, last.Manifest.Tenant)
 		})
 	}
-	slog.Error("the store has lost an ended epoch, which is rewritten from memory", "stream", request.Stream, "abandoned", isAbandoned)
+	// A silent node may have taken a tenant and published commits, whose txids must get no second meaning.
+	hasUnknownSuccessor := len(replies.SilentNodes) > 0
+	if hasUnknownSuccessor {
+		if err := n.checkGapIsCertain(ctx, request.Stream, replies); err != nil {
+			return err
+		}
+	}
+	slog.Error("the store has lost an ended epoch, which is rewritten from memory",
+		"stream", request.Stream, "abandoned", isAbandoned, "silent_nodes", replies.SilentNodes)
 	n.router.ReportStoreLoss()
 	if _, err := n.membership.Register(ctx, func(*cluster.Record) {}); err != nil {
 		return err
@@ -121,7 +162,7 @@ func (n *node) recreateLostEpoch(ctx context.Context, ended *incarnation) error 
 	if err := errors.Join(n.membership.RegisterAlias(ctx), n.recreateManifests(ctx, manifests)); err != nil {
 		return err
 	}
-	return n.retryStartupStep(ctx, func(ctx context.Context) error { return n.sealLostEpoch(ctx, ended, isAbandoned) })
+	return n.retryStartupStep(ctx, func(ctx context.Context) error { return n.sealLostEpoch(ctx, ended, isAbandoned, hasUnknownSuccessor) })
 }
 
 // recreateLostRecord keeps checkStore from refusing a store that has this process's index, but neither its record nor its tenants.
@@ -137,10 +178,10 @@ func (n *node) recreateLostRecord(ctx context.Context) error {
 }
 
 // sealLostEpoch ends the epoch at its last durable frame. A lost seal covered that, and a successor may have reused later txids.
-func (n *node) sealLostEpoch(ctx context.Context, ended *incarnation, isAbandoned bool) error {
+func (n *node) sealLostEpoch(ctx context.Context, ended *incarnation, isAbandoned, hasUnknownSuccessor bool) error {
 	id, epoch := ended.writer.ID(), ended.writer.Epoch()
 	n.replication.WithholdOwnLog(id, epoch)
-	if err := ended.writer.RecreateEndedIndex(ctx, isAbandoned); err != nil {
+	if err := ended.writer.RecreateEndedIndex(ctx, isAbandoned, hasUnknownSuccessor); err != nil {
 		return err
 	}
 	return n.replication.SealFromOwnLog(ctx, id, epoch, max(ended.leader.DurableOffset(), ended.writer.GetScannedOffset()))

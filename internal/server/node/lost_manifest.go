@@ -44,8 +44,7 @@ func (n *node) recreateInheritedManifest(ctx context.Context, current *incarnati
 	request := epochOutcomeRequest{Stream: owner, Tenants: tenant.ManifestVersions{id: last.GetVersion()}, IgnoresIndex: true}
 	var err error
 	if owner == current.writer.ID() {
-		// A handoff may have been committed as the last epoch ended.
-		err = checkNoTenantIsTaken(cluster.CallPossibleOwners(ctx, n.router, epochOutcomeMethod, request))
+		err = n.checkNoHandoffWasCommitted(ctx, request, current.writer.Index().Tenants[id], last)
 	} else {
 		err = n.recreateAbandonedIndex(ctx, request, last)
 	}
@@ -62,8 +61,21 @@ func (n *node) recreateInheritedManifest(ctx context.Context, current *incarnati
 	return n.recreateManifests(ctx, []*catalog.Verified{last})
 }
 
-func checkNoTenantIsTaken(outcomes []epochOutcome, callErr error) error {
-	if slices.ContainsFunc(outcomes, func(outcome epochOutcome) bool { return len(outcome.TakenTenants) > 0 }) {
+// checkNoHandoffWasCommitted covers a handoff as the last epoch ended. indexed is the tenant's entry in this node's index.
+func (n *node) checkNoHandoffWasCommitted(ctx context.Context, request epochOutcomeRequest, indexed pack.Tenant, last *catalog.Versioned) error {
+	replies, err := n.askForOutcomes(ctx, request, cluster.CallPossibleOwners)
+	if err := checkNoTenantIsTaken(replies, err); err != nil {
+		return err
+	}
+	// A tenant leaves its stream before a handoff changes its manifest.
+	if len(replies.SilentNodes) > 0 && indexed.OwnershipEpoch == last.Manifest.Owner.Epoch && !indexed.Attached {
+		return fmt.Errorf("the tenant may have moved to one of the nodes %q, which do not answer", replies.SilentNodes)
+	}
+	return nil
+}
+
+func checkNoTenantIsTaken(replies outcomeReplies, callErr error) error {
+	if slices.ContainsFunc(replies.Responses, func(outcome epochOutcome) bool { return len(outcome.TakenTenants) > 0 }) {
 		return errors.New("the tenant has had a later owner")
 	}
 	return callErr
@@ -91,9 +103,17 @@ func (n *node) recreateAbandonedIndex(ctx context.Context, request epochOutcomeR
 		return err
 	}
 	// A successor may have failed over in turn, so even a node without tenants must answer.
-	if err := checkNoTenantIsTaken(cluster.CallOtherNodes(ctx, n.router, epochOutcomeMethod, request)); err != nil || !isIndexLost {
+	replies, err := n.askForOutcomes(ctx, request, cluster.CallOtherNodes)
+	if err := checkNoTenantIsTaken(replies, err); err != nil || !isIndexLost {
 		return err
 	}
+	index := &abandoned.index
+	if len(replies.SilentNodes) > 0 {
+		if err := n.checkGapIsCertain(ctx, abandoned.id, replies); err != nil {
+			return err
+		}
+		index = stream.AddSuccessorLoss(index, n.clock.Now())
+	}
 	n.router.ReportStoreLoss()
-	return stream.RecreateAbandonedIndex(ctx, n.store, abandoned.id, &abandoned.index)
+	return stream.RecreateAbandonedIndex(ctx, n.store, abandoned.id, index)
 }

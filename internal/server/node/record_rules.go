@@ -63,8 +63,8 @@ func (a applicant) checkRecord(observed clusterrecord.Observation) error {
 		if a.lastURL == "" || a.isUpgrading || a.accepted != nil && a.accepted.HasURL(a.storeURL) {
 			return nil
 		}
-		return a.newMismatch("the bucket has no cluster record, and data_dir last worked at %s. Correct store_url: "+
-			"a cluster changes its bucket only by `bilberry store promote`", a.lastURL)
+		return a.newMismatch("%v: the bucket has no cluster record, and store_url was %s. Correct it: "+
+			"a cluster changes its bucket only by `bilberry store promote`", errWrongStore, a.lastURL)
 	}
 	if refused := cmp.Or(a.checkState(observed.Stored.Record), a.checkCluster(observed.Stored.Record), a.checkLocation(observed)); refused != nil {
 		return refused
@@ -111,12 +111,13 @@ func (a applicant) checkCluster(record clusterrecord.Record) *refusal {
 	const remedy = "Correct store_url, or start with an empty data_dir and keep this one, which may hold the only copy of some commits"
 	switch {
 	case a.accepted != nil && a.accepted.ClusterID != record.ClusterID:
-		return a.newMismatch("the bucket belongs to cluster %s, and data_dir to cluster %s. %s", record.ClusterID, a.accepted.ClusterID, remedy)
+		return a.newMismatch("%v: the bucket belongs to cluster %s, and data_dir to cluster %s. %s",
+			errWrongStore, record.ClusterID, a.accepted.ClusterID, remedy)
 	case a.accepted != nil && a.accepted.StoreEpoch > record.StoreEpoch:
 		return a.newMismatch("the bucket has store epoch %d, and data_dir has worked in epoch %d, so the cluster has left this bucket. "+
 			"Set store_url to %s", record.StoreEpoch, a.accepted.StoreEpoch, a.accepted.URLs[0])
 	case a.accepted == nil && a.lastURL != "" && (record.StoreEpoch > 1 || !a.isUpgrading && !record.HasURL(a.lastURL)):
-		return a.newMismatch("an earlier release has used data_dir at %s, which is not this cluster's bucket. %s", a.lastURL, remedy)
+		return a.newMismatch("%v: an earlier release has used it at %s, which is not this cluster's bucket. %s", errWrongStore, a.lastURL, remedy)
 	}
 	return nil
 }

@@ -136,6 +136,9 @@ func (c *Cluster) startProcesses(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
+	if err := saved.checkChangedStore(ctx, options.Directory); err != nil {
+		return err
+	}
 	if err := c.prepareProcesses(options, saved); err != nil {
 		return err
 	}

@@ -36,6 +36,8 @@ type definition struct {
 	Settings         map[string]string    `json:"settings"`
 	NodePorts        []int                `json:"node_ports"`
 	ShardPorts       []int                `json:"shard_ports"`
+	// hasChangedStore is set if the options have replaced the saved store.
+	hasChangedStore bool
 }
 
 // Exists reports whether directory holds a cluster, running or not.
@@ -78,9 +80,13 @@ func (d *definition) applyOptions(options Options) error {
 	switch {
 	case nodeCount < len(d.NodePorts):
 		return fmt.Errorf("the cluster in %s has %d nodes and cannot shrink to %d", options.Directory, len(d.NodePorts), nodeCount)
-	case options.StoreURL != "" && options.StoreURL != d.ExternalStoreURL,
-		options.StoreShardCount != 0 && options.StoreShardCount != len(d.ShardPorts):
-		return fmt.Errorf("the cluster in %s uses the store %s, which cannot change", options.Directory, d.getStoreURL())
+	case options.StoreShardCount != 0 && options.StoreShardCount != len(d.ShardPorts):
+		return fmt.Errorf("the cluster in %s uses the store %s, whose shards cannot change", options.Directory, d.getStoreURL())
+	case options.StoreURL != "" && options.StoreURL != d.ExternalStoreURL:
+		if d.ExternalStoreURL == "" {
+			d.Credentials = emulator.Credentials{}
+		}
+		d.ExternalStoreURL, d.ShardPorts, d.hasChangedStore = options.StoreURL, nil, true
 	}
 	d.NodePorts = append(d.NodePorts, make([]int, nodeCount-len(d.NodePorts))...)
 	d.StoreProfile = cmp.Or(options.StoreProfile, d.StoreProfile, emulator.ProfileS3)
