@@ -1,6 +1,7 @@
 package mirror_test
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/recovery"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/layout"
@@ -130,4 +132,33 @@ func TestCopyWithoutAMiddlePackContinuesAtALaterSnapshotOrBeforeThatPack(t *test
 	require.NoError(t, err)
 	require.Len(t, status.Lost, 2)
 	assert.Equal(t, beforeLoss.Txid+1, status.Lost[0].FromTxid)
+}
+
+func TestTenantWithoutARestorableStateKeepsItsNameAndAForkOfALostPointDoesNot(t *testing.T) {
+	f := startFixture(t, devcluster.Options{NodeCount: 1})
+	damaged, source := f.createTenant("damaged"), f.createTenant("shop")
+	f.compactTenants("damaged", "shop")
+	earlierKeys := f.listSourceKeys()
+	f.insertRows("shop", 1)
+	fork := f.forkTenant("shop", "preview", "1h")
+	f.copyObjects(slices.DeleteFunc(f.listSourceKeys(), func(key string) bool {
+		return strings.HasPrefix(key, layout.Snapshot.FormatKey(damaged)) || layout.Pack.Matches(key) && !slices.Contains(earlierKeys, key)
+	}))
+	f.destroyCluster()
+
+	report := f.recoverTarget()
+	assert.Equal(t, recovery.StateDamaged, findTenant(report, damaged).State)
+	assert.Equal(t, recovery.StateAbsent, findTenant(report, fork).State)
+	f.startRecoveredCluster(1, nil)
+	f.requireExactPrefix(findTenant(report, source))
+	f.forkTenant("shop", "preview", "1h")
+	_, err := f.admin.CreateTenant(t.Context(), "damaged", adminapi.CreateRequest{})
+	requireCode(t, failure.TenantExists, err)
+	f.waitUntil(func() error {
+		health, err := f.admin.GetHealth(t.Context())
+		if err == nil && !slices.Contains(health.WaitingTenants, "damaged") {
+			return fmt.Errorf("the health is %+v", health)
+		}
+		return err
+	})
 }

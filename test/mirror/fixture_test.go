@@ -50,7 +50,7 @@ type state struct {
 // fixture is a cluster, a second store with other credentials, and every state that the tenants have had.
 type fixture struct {
 	*devcluster.Cluster
-	t      *testing.T
+	t      testing.TB
 	admin  *client.Client
 	target devcluster.StoreInfo
 	// targetControl is nil for an external store.
@@ -68,7 +68,7 @@ func startFixture(t *testing.T, options devcluster.Options) *fixture {
 	return f
 }
 
-func startFixtureWithTarget(t *testing.T, options devcluster.Options, target devcluster.StoreInfo) *fixture {
+func startFixtureWithTarget(t testing.TB, options devcluster.Options, target devcluster.StoreInfo) *fixture {
 	f := &fixture{t: t, target: target, histories: map[chain.TenantID][]state{}}
 	f.startCluster(options)
 	return f
@@ -168,7 +168,7 @@ func (f *fixture) recordState(name string) (current state, err error) {
 	hasher.Sum(current.hash[:0])
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.histories[status.ID] = append(f.histories[status.ID], current)
+	f.histories[status.ID] = slices.Compact(append(f.histories[status.ID], current))
 	return current, nil
 }
 
@@ -265,7 +265,7 @@ func (f *fixture) listETags(store objectstore.Store, prefix string) map[string]s
 	return etags
 }
 
-func requireCode(t *testing.T, expected failure.Code, err error) {
+func requireCode(t testing.TB, expected failure.Code, err error) {
 	t.Helper()
 	require.Equal(t, expected, failure.CodeOf(err), "error: %v", err)
 }

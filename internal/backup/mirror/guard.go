@@ -41,6 +41,11 @@ func checkTarget(ctx context.Context, target objectstore.Store, expected cluster
 	return nil
 }
 
+// isMirrorable accepts a mirror too, so that a drill can recover a copy of that.
+func isMirrorable(state clusterrecord.State) bool {
+	return state == clusterrecord.StateActive || state == clusterrecord.StateMirror
+}
+
 // checkSource accepts a source without a cluster record, because an emptied bucket gets its manifests back.
 func checkSource(ctx context.Context, source objectstore.Store, expected clusterrecord.Record) error {
 	stored, err := clusterrecord.Read(ctx, source)
@@ -53,7 +58,7 @@ func checkSource(ctx context.Context, source objectstore.Store, expected cluster
 		return newEndedError("the source belongs to cluster %s, and the target mirrors cluster %s", stored.ClusterID, expected.ClusterID)
 	case stored.State == clusterrecord.StateFrozen:
 		return failure.Errorf(failure.Conflict, "%w", ErrFrozen)
-	case stored.State != clusterrecord.StateActive:
+	case !isMirrorable(stored.State):
 		return newEndedError("the state of the source is %s, expected %s", stored.State, clusterrecord.StateActive)
 	case stored.StoreEpoch != expected.StoreEpoch:
 		return newEndedError("the source has store epoch %d, and the target mirrors epoch %d", stored.StoreEpoch, expected.StoreEpoch)
@@ -78,16 +83,16 @@ func prepareTarget(ctx context.Context, source, target objectstore.Store) (clust
 		return clusterrecord.Record{}, fmt.Errorf("source: %w", sourceErr)
 	}
 	stored, err := clusterrecord.Read(ctx, target)
-	isActive := original.State == clusterrecord.StateActive
+	canMirror := isMirrorable(original.State)
 	switch {
-	case err == nil && isActive && stored.State == clusterrecord.StateMirror &&
+	case err == nil && canMirror && stored.State == clusterrecord.StateMirror &&
 		stored.ClusterID == original.ClusterID && stored.StoreEpoch < original.StoreEpoch:
 	case !clusterrecord.IsLost(err):
 		return stored.Record, err
 	case sourceErr != nil:
 		return stored.Record, failure.Errorf(failure.NotFound,
 			"the source has no cluster record; check its URL, and that every node runs this release")
-	case !isActive:
+	case !canMirror:
 		return stored.Record, checkSource(ctx, source, original.Record)
 	default:
 		if err := checkEmpty(ctx, target); err != nil {

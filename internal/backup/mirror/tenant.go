@@ -197,7 +197,11 @@ func (s *tenantSync) buildNextManifest(ctx context.Context) (next *manifest.Mani
 	if err != nil {
 		return nil, fmt.Errorf("source: %w", err)
 	}
-	next.EndHistoryAt(next.Compacted, closure.FindClosedTime(s.id, next.Compacted))
+	closedTime := closure.FindClosedTime(s.id, next.Compacted)
+	if s.original.Manifest.Mirror != nil {
+		closedTime = next.Owner.ClosedTime
+	}
+	next.EndHistoryAt(next.Compacted, closedTime)
 	next.IsWitnessed, next.Garbage = false, nil
 	next.Mirror = &manifest.MirrorState{StoreEpoch: s.record.StoreEpoch, Source: s.original.GetVersion()}
 	if next.UncertainTimes, err = timerecord.ReadRanges(ctx, s.source, s.id, next.UncertainTimes...); err != nil {

@@ -52,7 +52,12 @@ func (r *recovery) planChain(ctx context.Context, t *tenant) (err error) {
 	if err := plan.walkGenerations(ctx, isBaseRestorable); err != nil {
 		return fmt.Errorf("tenant %q (%s): %w", m.Name, m.Tenant, err)
 	}
-	if !r.isRecovered(t) {
+	switch {
+	case r.isRecovered(t):
+	case len(plan.restorable) == 0 && r.isForkOfLostPoint(m):
+		t.next = nil
+		return nil
+	default:
 		err = r.truncateManifest(ctx, plan)
 	}
 	t.chain = plan

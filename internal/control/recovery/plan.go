@@ -174,6 +174,22 @@ func (r *recovery) planPins() {
 	}
 }
 
+// isForkOfLostPoint reports whether m starts after the last state that its source keeps, so that it was created too late for the copy.
+func (r *recovery) isForkOfLostPoint(m *manifest.Manifest) bool {
+	origin, isFork := m.FindOrigin()
+	source := r.tenants[origin.Tenant]
+	switch {
+	case !isFork || source == nil || source.original == nil:
+		return false
+	case source.next == nil:
+		return true
+	case r.isRecovered(source):
+		gap, _ := findLastRecoveryGap(source.next)
+		return gap.ContainsTxid(origin.Txid)
+	}
+	return origin.Txid > source.next.Compacted.Txid
+}
+
 // canRestore reports whether the plan of the tenant of parent has a path to that point.
 func (r *recovery) canRestore(parent manifest.Parent) bool {
 	source := r.tenants[parent.Tenant]
