@@ -121,10 +121,20 @@ func applyTenantPacks(index *pack.Index, slots []slot, tenant chain.TenantID) er
 		if current.directory != nil {
 			index.Apply(current.directory)
 		} else if rest := slots[slotIndex:]; !wasEmpty(rest, index) && !isContinued(rest, tenant, index.Tenants[tenant].Attachment) {
+			mergeRepeatedRanges(index, rest)
 			return current.damage
 		}
 	}
 	return nil
+}
+
+// mergeRepeatedRanges adds the ranges of slots to index. They may concern commits before a lost pack.
+func mergeRepeatedRanges(index *pack.Index, slots []slot) {
+	for _, current := range slots {
+		if current.directory != nil && current.directory.Times != nil {
+			index.Times = index.Times.WithTenants(index.Times.GetTenants().Merge(current.directory.Times.Tenants))
+		}
+	}
 }
 
 // ReadPublishedIndex is ReadIndex, with the readable packs above the index's mark applied.

@@ -113,20 +113,27 @@ func TestRangeStaysInTheStreamUntilTheManifestHasIt(t *testing.T) {
 }
 
 func TestLaterPackRepeatsTheRangesOfALostOne(t *testing.T) {
-	runWithRecorder(t, formatgate.RecordFormat, func(f *timedFixture) {
-		tenant := f.attachTenant()
-		f.commitObserved(tenant)
-		advanceTime(idleIndexPeriod)
-		f.failPuts("/index")
-		expected := f.startFault(time.Minute)
-		require.NoError(f, f.writer.PublishPack(f.Context()))
-		lostKey := f.getPackKey(f.writer.Index().Mark)
-		require.NoError(f, f.writer.PublishPack(f.Context()))
-		require.NoError(f, f.store.Delete(f.Context(), lostKey))
-		tail := f.readTail(tenant)
-		require.NoError(f, tail.Damage, "the lost pack had no event")
-		require.Equal(f, expected, tail.UncertainTimes)
-	})
+	for label, hasCommit := range map[string]bool{"without events": false, "with a commit": true} {
+		t.Run(label, func(t *testing.T) {
+			runWithRecorder(t, formatgate.RecordFormat, func(f *timedFixture) {
+				tenant := f.attachTenant()
+				f.commitObserved(tenant)
+				advanceTime(idleIndexPeriod)
+				f.failPuts("/index")
+				expected, lostKey := f.startFault(time.Minute), f.getPackKey(f.writer.Index().Mark+1)
+				if hasCommit {
+					f.commitObserved(tenant)
+				}
+				for range 2 {
+					require.NoError(f, f.writer.PublishPack(f.Context()))
+				}
+				require.NoError(f, f.store.Delete(f.Context(), lostKey))
+				tail := f.readTail(tenant)
+				require.Equal(f, hasCommit, tail.Damage != nil)
+				require.Equal(f, expected, tail.UncertainTimes)
+			})
+		})
+	}
 }
 
 func TestRangeOfATenantThatHasLeftReachesItsManifest(t *testing.T) {
