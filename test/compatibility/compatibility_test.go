@@ -10,6 +10,8 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -95,7 +97,7 @@ func replaceNodeURL(t *testing.T, store objectstore.Store, node *devcluster.Proc
 	require.NoError(t, err)
 }
 
-func requireExactRestores(t *testing.T, store objectstore.Store, name string, states []expectedState, lastTxid chain.Txid) {
+func requireExactRestores(t *testing.T, store objectstore.Store, name string, tenant expectedTenant, lastTxid chain.Txid) {
 	id, err := catalog.ResolveName(t.Context(), store, name)
 	require.NoError(t, err)
 	reader, err := restore.Open(t.Context(), store, id)
@@ -104,11 +106,15 @@ func requireExactRestores(t *testing.T, store objectstore.Store, name string, st
 	require.NoError(t, err)
 	require.Equal(t, lastTxid, head.Txid, name)
 	path := filepath.Join(t.TempDir(), "restored.db")
-	for _, expected := range states[:lastTxid-states[0].Txid+1] {
+	for _, expected := range tenant.States[:lastTxid-tenant.States[0].Txid+1] {
 		// The first state of a fork was committed before the fork existed.
 		timestamp := max(chain.TimeOf(expected.Timestamp), reader.Manifest().CreatedAt)
 		for _, point := range []chain.Point{chain.AtTxid(expected.Txid), chain.AtTime(timestamp)} {
 			result, err := reader.ToFile(t.Context(), point, path, restore.Options{})
+			if point.Time != nil && failure.CodeOf(err) == failure.TimestampUncertain && slices.Contains(tenant.UnshippedTxids, expected.Txid) {
+				requireCandidate(t, err, expected.Txid)
+				continue
+			}
 			require.NoError(t, err, "%s of %s", point, name)
 			require.Empty(t, result.Damaged)
 			require.Equal(t, expected.Checksum, result.Position.Checksum)
@@ -117,6 +123,14 @@ func requireExactRestores(t *testing.T, store objectstore.Store, name string, st
 			require.Equal(t, expected.SHA256, fmt.Sprintf("%x", sha256.Sum256(content)), "%s of %s", point, name)
 		}
 	}
+}
+
+func requireCandidate(t *testing.T, uncertainErr error, txid chain.Txid) {
+	_, candidates, _ := strings.Cut(uncertainErr.Error(), "is one of txids ")
+	var first, last chain.Txid
+	_, err := fmt.Sscanf(candidates, "%d to %d", &first, &last)
+	require.NoError(t, err, "%v", uncertainErr)
+	require.True(t, first <= txid && txid <= last, "expected txid %d among the candidates: %v", txid, uncertainErr)
 }
 
 func TestStoredBackupRestoresEveryPublishedState(t *testing.T) {
@@ -128,7 +142,7 @@ func TestStoredBackupRestoresEveryPublishedState(t *testing.T) {
 			require.NoError(t, err)
 		}
 		for name, expected := range fixture.tenants {
-			requireExactRestores(t, store, name, expected.States, expected.PublishedTxid)
+			requireExactRestores(t, store, name, *expected, expected.PublishedTxid)
 			if expected.UncertainTime != 0 {
 				requireUncertainTime(t, store, name, expected.UncertainTime)
 			}
@@ -197,6 +211,7 @@ func (f storedFixture) requireContinuedHistory(cluster testCluster, store object
 		report, err := cluster.admin.VerifyTenant(ctx, name)
 		require.NoError(t, err)
 		require.True(t, report.OK, "%s: %+v", name, report)
-		requireExactRestores(t, store, name, append(states, cluster.exportState(name)), result.Txid)
+		continued := expectedTenant{States: append(states, cluster.exportState(name)), UnshippedTxids: expected.UnshippedTxids}
+		requireExactRestores(t, store, name, continued, result.Txid)
 	}
 }

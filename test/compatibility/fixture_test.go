@@ -33,6 +33,9 @@ type expectedTenant struct {
 	// PublishedTxid is the last txid in the store. Later ones are only in the nodes' logs.
 	PublishedTxid chain.Txid      `json:"published_txid"`
 	States        []expectedState `json:"states"`
+	// UnshippedTxids were committed during a store outage, after which every node was killed. From format 5,
+	// their timestamps may be refused. Earlier fixtures list none.
+	UnshippedTxids []chain.Txid `json:"unshipped_txids,omitempty"`
 	// UncertainTime, if set, is a timestamp for which a time record has two candidates.
 	UncertainTime chain.Time `json:"uncertain_time,omitempty"`
 }

@@ -34,7 +34,8 @@ var generatedName = flag.String("generate", "", "name of the directory in testda
 var requiredFeatures = []string{
 	"segment", "snapshot", "archive", "pack", "manifest", "stream_index", "name_index", "node_index",
 	"seal with a tail", "bulk segment", "level 1", "level 2", "level 3", "layer", "fork", "restore", "deleted tenant",
-	"revoked token", "shared fork", "pin", "manifest_witness", "time_record", "time_witness", "time_fallback", "uncertain times",
+	"revoked token", "shared fork", "pin", "manifest_witness", "time_record", "uncertain times",
+	"cluster_record", "cluster_anchor", "pack with times", "index with times",
 }
 
 type generator struct {
@@ -174,7 +175,10 @@ func (g *generator) killWithUnshippedLog() {
 	}
 	require.NoError(g.t, g.Emulator.SetFaults(g.t.Context(), 1, emulator.Rule{Fault: emulator.FaultUnavailable}))
 	for _, name := range liveNames {
-		g.insertRows(name, 2)
+		for range 2 {
+			g.insertRows(name, 1)
+			g.tenants[name].UnshippedTxids = append(g.tenants[name].UnshippedTxids, g.tenants[name].getLastState().Txid)
+		}
 	}
 	g.killNodes()
 	require.NoError(g.t, g.Stores[0].Restart(g.t.Context())) // Ends the fault and the requests in flight.
@@ -188,7 +192,10 @@ func listFeatures(report inspect.Report) []string {
 		}
 	}
 	switch content := report.Content.(type) {
+	case pack.Index:
+		addIf(content.Times != nil, "index with times")
 	case *pack.Pack:
+		addIf(content.Times != nil, "pack with times")
 		addIf(content.SealedIndex != nil && len(content.Events) > 0, "seal with a tail")
 		for _, event := range content.Events {
 			addIf(event.Segment != nil, "bulk segment")
