@@ -13,6 +13,8 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/deletion"
+	"bilberry.dev/bilberry/internal/store/garbage"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
@@ -114,8 +116,5 @@ func (s *Service) Discard(ctx context.Context, id chain.TenantID) (*catalog.Veri
 	if err != nil || !current.Manifest.IsTombstone() {
 		return current, err
 	}
-	if err := current.Manifest.CheckUnderstood(); err != nil {
-		return nil, err
-	}
-	return nil, retention.DeleteListedData(ctx, store, id)
+	return nil, deletion.DeleteAll(ctx, store, garbage.ProveDataExpired(ctx, store, current))
 }

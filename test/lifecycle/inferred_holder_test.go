@@ -2,6 +2,7 @@ package lifecycle_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -28,7 +29,8 @@ func TestInferredRecordOfAnAbortedCreationHidesNoFormerHolder(t *testing.T) {
 		}
 		require.Contains(f.t, f.listKeysWithPrefix(prefix), prefix+holder.ID.String())
 
-		require.NoError(f.t, catalog.RemoveFormerTenant(f.ctx, store, name, f.id))
-		require.Empty(f.t, f.listKeysWithPrefix(prefix+f.id.String()))
+		require.NotEmpty(f.t, f.listKeysWithPrefix(prefix+f.id.String()))
+		f.requireSuccess(f.admin.UpdateSettings(f.ctx, "id:"+f.id.String(), adminapi.TenantSettings{Retention: "60s"}))
+		require.Eventually(f.t, func() bool { return len(f.listKeysWithPrefix(prefix+f.id.String())) == 0 }, 6*time.Hour, time.Minute)
 	})
 }

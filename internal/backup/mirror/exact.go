@@ -16,6 +16,8 @@ import (
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/clusterrecord"
+	"bilberry.dev/bilberry/internal/store/deletion"
+	"bilberry.dev/bilberry/internal/store/garbage"
 	"bilberry.dev/bilberry/internal/store/layout"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/register"
@@ -93,10 +95,14 @@ func (c exactCopy) copyKey(ctx context.Context, key string) error {
 	switch {
 	case failure.CodeOf(err) == failure.ObjectMissing:
 		// The mirror of a tenant that the source has lost stays restorable by its id, but keeps no name.
-		if isInTarget && kind.CopyOrder > layout.CopyRecords {
-			return c.target.Delete(ctx, key)
+		if !isInTarget {
+			return nil
 		}
-		return nil
+		absent, err := garbage.ProveAbsentInSource(ctx, c.target, key, err)
+		if err != nil {
+			return err
+		}
+		return deletion.Delete(ctx, c.target, absent)
 	case failure.CodeOf(err) == failure.ObjectCorrupt && isInTarget && isData && ref.Checksum != chain.Checksum{}:
 		return nil // The mirror has checked its copy.
 	case err != nil && failure.CodeOf(err) != failure.ObjectCorrupt:

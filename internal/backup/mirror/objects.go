@@ -13,6 +13,8 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/deletion"
+	"bilberry.dev/bilberry/internal/store/garbage"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
@@ -144,17 +146,14 @@ func (s *tenantSync) updateGarbage(ctx context.Context, next *manifest.Manifest)
 
 // deleteDueGarbage deletes what a swap has removed from the stored manifest before Options.Grace, and gives next the rest.
 func (s *tenantSync) deleteDueGarbage(ctx context.Context, next *manifest.Manifest, isRetained func(key string) bool) error {
-	var dueKeys []string
+	cutoff := chain.TimeOf(time.Now().Add(-s.options.Grace))
 	next.Garbage = nil
-	for _, garbage := range s.stored.Garbage {
-		keys := slices.DeleteFunc(slices.Clone(garbage.Keys), isRetained)
-		if time.Since(garbage.RemovedAt.AsTime()) >= s.options.Grace {
-			dueKeys = append(dueKeys, keys...)
-		} else if len(keys) > 0 {
-			next.Garbage = append(next.Garbage, manifest.Garbage{RemovedAt: garbage.RemovedAt, Keys: keys})
+	for _, entry := range s.stored.Garbage {
+		if keys := slices.DeleteFunc(slices.Clone(entry.Keys), isRetained); entry.RemovedAt > cutoff && len(keys) > 0 {
+			next.Garbage = append(next.Garbage, manifest.Garbage{RemovedAt: entry.RemovedAt, Keys: keys})
 		}
 	}
-	return s.target.Delete(ctx, dueKeys...)
+	return deletion.Delete(ctx, s.target, garbage.ProveMirroredUnreferenced(s.stored.Manifest, cutoff, isRetained))
 }
 
 // collectGarbage is the work on a tenant whose source is unchanged.

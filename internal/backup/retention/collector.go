@@ -16,6 +16,8 @@ import (
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/segment"
 	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/deletion"
+	"bilberry.dev/bilberry/internal/store/garbage"
 )
 
 // errReplacementMarked reports that garbage may be the last copy of something whose damage is already recorded.
@@ -77,9 +79,7 @@ func (c *Collector) CollectGarbage(ctx context.Context) error {
 	if entry := c.futureEntry.Swap(nil); entry != nil && time.Since(entry.observedAt) >= c.Grace {
 		cutoff = max(cutoff, entry.recordedTime)
 	}
-	due := slices.DeleteFunc(slices.Clone(inspected.Garbage), func(garbage manifest.Garbage) bool {
-		return garbage.RemovedAt > cutoff
-	})
+	due := slices.DeleteFunc(slices.Clone(inspected.Garbage), func(entry manifest.Garbage) bool { return entry.RemovedAt > cutoff })
 	deletable, damage := c.selectDeletable(ctx, inspected, due)
 	if damage != nil && !failure.IsDamage(damage) {
 		return damage
@@ -98,36 +98,45 @@ func (c *Collector) CollectGarbage(ctx context.Context) error {
 	if isExpiryComplete(m) {
 		return c.finishExpiry(ctx)
 	}
-	if err := c.deleteEntries(ctx, deletable); err != nil {
+	if err := c.deleteEntries(ctx, deletable, cutoff); err != nil {
 		return err
 	}
 	c.lastAttempt.Store(int64(now))
 	return damage
 }
 
-func (c *Collector) deleteEntries(ctx context.Context, entries []manifest.Garbage) error {
+// deleteEntries deletes entries, whose replacements are intact, and removes them from the manifest.
+func (c *Collector) deleteEntries(ctx context.Context, entries []manifest.Garbage, cutoff chain.Time) error {
 	if len(entries) == 0 {
 		return nil
 	}
-	if err := deleteGarbage(ctx, c.Tenant.DataStore, entries, c.Committer.Manifest().Held); err != nil {
+	isSelected := func(entry manifest.Garbage) bool {
+		return slices.ContainsFunc(entries, func(selected manifest.Garbage) bool { return selected.RemovedAt == entry.RemovedAt })
+	}
+	store := c.Tenant.DataStore
+	if err := deletion.DeleteAll(ctx, store, garbage.ProveUnreferenced(ctx, store, c.Committer.Current(), cutoff, isSelected)); err != nil {
 		return err
 	}
 	return c.Committer.Update(ctx, func(m *manifest.Manifest) error {
-		m.Garbage = slices.DeleteFunc(m.Garbage, func(garbage manifest.Garbage) bool {
-			return slices.ContainsFunc(entries, func(deleted manifest.Garbage) bool {
-				return deleted.RemovedAt == garbage.RemovedAt
-			})
-		})
+		m.Garbage = slices.DeleteFunc(m.Garbage, isSelected)
 		return nil
 	})
 }
 
+// finishExpiry leaves only the tombstone, which fences delayed writers, and the evidence against its rollback.
 func (c *Collector) finishExpiry(ctx context.Context) error {
-	if err := DeleteListedData(ctx, c.Tenant.DataStore, c.Tenant.ID); err != nil {
+	store, tombstone := c.Tenant.DataStore, c.Committer.Current()
+	if err := deletion.DeleteAll(ctx, store, garbage.ProveDataExpired(ctx, store, tombstone)); err != nil {
 		return err
 	}
-	c.OnExpired()
-	return nil
+	records, err := catalog.ProveRecordsExpired(ctx, store, tombstone)
+	if err == nil {
+		err = deletion.Delete(ctx, store, records)
+	}
+	if err == nil {
+		c.OnExpired()
+	}
+	return err
 }
 
 // selectDeletable returns the entries that are not the last copy of anything that m retains.

@@ -15,6 +15,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/segment"
+	"bilberry.dev/bilberry/internal/store/garbage"
 )
 
 const (
@@ -46,7 +47,7 @@ func (s *Sweeper) SweepOrphans(ctx context.Context) error {
 	}
 	compactedTxid := s.Committer.Manifest().Compacted.Txid
 	remainingCount := maxOrphanCount
-	for keys, err := range listDataKeys(ctx, s.Tenant.DataStore, s.Tenant.ID, sweepBatchSize) {
+	for keys, err := range garbage.ListKeys(ctx, s.Tenant.DataStore, s.Tenant.ID.KeyPrefix(), sweepBatchSize) {
 		if err != nil {
 			return err
 		}
@@ -119,9 +120,9 @@ func (s *Sweeper) removeReferencedKeys(ctx context.Context, m *manifest.Manifest
 		Damaged: m.Damaged,
 	}
 	all.Generations = append(all.Generations, manifest.Generation{Segments: m.SkippedData.Segments})
-	for _, garbage := range m.Garbage {
-		all.Archives, all.Generations = append(all.Archives, garbage.Archives...), append(all.Generations, garbage.Generations...)
-		for _, key := range garbage.Keys {
+	for _, entry := range m.Garbage {
+		all.Archives, all.Generations = append(all.Archives, entry.Archives...), append(all.Generations, entry.Generations...)
+		for _, key := range entry.Keys {
 			delete(keys, key)
 		}
 	}

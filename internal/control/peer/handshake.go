@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/store/deletion"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
@@ -157,7 +158,7 @@ func (c *Client) withTemporaryObjects(ctx context.Context, keys []string, use fu
 		go func() {
 			ctx, cancel := context.WithTimeout(c.lifetime, handshakeTimeout)
 			defer cancel()
-			_ = store.Delete(ctx, keys...) // An object that remains is small, and nothing reads it again.
+			_ = deletion.DeleteDisposable(ctx, store, keys...) // The age sweep deletes an object that remains.
 		}()
 	}()
 	for _, key := range keys {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"bilberry.dev/bilberry/internal/backup/generation"
 	"bilberry.dev/bilberry/internal/backup/verify"
@@ -17,6 +16,8 @@ import (
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/deletion"
+	"bilberry.dev/bilberry/internal/store/garbage"
 	"bilberry.dev/bilberry/internal/store/layout"
 	"bilberry.dev/bilberry/internal/store/register"
 )
@@ -109,18 +110,11 @@ func (r *recovery) retireFormerNodes(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var keys []string
-	for _, kind := range []*layout.Kind{layout.NodeRecord, layout.StopMarker, layout.MoveMarker} {
-		for object, err := range r.store.List(ctx, kind.FormatKey(), "") {
-			if err != nil {
-				return err
-			}
-			if kind.Matches(object.Key) && !strings.HasPrefix(object.Key, layout.NodeRecord.FormatKey(r.stream.Node)) {
-				keys = append(keys, object.Key)
-			}
-		}
+	formerNodes, err := garbage.ProveNodesReplaced(ctx, r.store, r.stream.Node)
+	if err != nil {
+		return err
 	}
-	return r.store.Delete(ctx, keys...)
+	return deletion.Delete(ctx, r.store, formerNodes)
 }
 
 // storeRecoveryStream lists every tenant that needs an owner in an abandoned stream, under a removed node.

@@ -17,6 +17,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/clusterrecord"
+	"bilberry.dev/bilberry/internal/store/deletion"
 	"bilberry.dev/bilberry/internal/store/layout"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/register"
@@ -156,7 +157,7 @@ func waitForFreshListing(ctx context.Context, store objectstore.Store) (chain.Ti
 				return 0, err
 			}
 			// The store's times are truncated to seconds.
-			return chain.TimeOf(object.LastModified.Add(time.Second)), store.Delete(ctx, key)
+			return chain.TimeOf(object.LastModified.Add(time.Second)), deletion.DeleteDisposable(ctx, store, key)
 		}
 		if !contextutil.Sleep(ctx, listingRetryInterval) {
 			return 0, ctx.Err()

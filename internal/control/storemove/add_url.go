@@ -9,6 +9,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/store/clusterrecord"
+	"bilberry.dev/bilberry/internal/store/deletion"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
@@ -63,5 +64,5 @@ func checkWriteIsVisible(ctx context.Context, writer, reader Bucket) error {
 		err = failure.Errorf(failure.Conflict, "%s lacks an object that was just written to %s, so it is another bucket; "+
 			"`bilberry store promote` moves a cluster", reader.URL, writer.URL)
 	}
-	return errors.Join(err, writer.Store.Delete(ctx, key))
+	return errors.Join(err, deletion.DeleteDisposable(ctx, writer.Store, key))
 }

@@ -95,22 +95,10 @@ func recordHolder(ctx context.Context, tenant *Tenant) error {
 // startNameMarkerUpdate follows a deletion, undeletion or expiry. If it fails, the next listing does its work.
 func (t *Tenant) startNameMarkerUpdate() {
 	t.host.tasks.Go(func(ctx context.Context) {
-		err := catalog.UpdateNameMarker(ctx, t.host.Store, t.name)
-		if t.getBackup().Manifest().IsTombstone() {
-			err = errors.Join(err, catalog.RemoveFormerTenant(ctx, t.host.Store, t.name, t.id))
-			if entry, isFork := t.findForkEntry(); isFork {
-				err = errors.Join(err, entry.Remove(ctx, t.host.Store))
-			}
-		}
-		if err != nil {
+		if err := catalog.UpdateNameMarker(ctx, t.host.Store, t.name); err != nil {
 			slog.Debug("the marker of a tenant name is not updated", "tenant", t.name, "error", err)
 		}
 	})
-}
-
-func (t *Tenant) findForkEntry() (catalog.ForkEntry, bool) {
-	origin, isFork := t.getBackup().Manifest().FindOrigin()
-	return catalog.ForkEntry{Source: origin.Tenant, Fork: t.id, Name: t.name, TokenID: origin.Creator.TokenID}, isFork
 }
 
 // repairListings writes the missing objects through which listings find a fork or a deleted tenant.
@@ -132,7 +120,7 @@ func (t *Tenant) repairListings(ctx context.Context) {
 	} else if current.HasHeldName {
 		err = catalog.UpdateNameMarker(ctx, t.host.Store, t.name) // An outdated binding revalidates the marker of its deletion.
 	}
-	if entry, isFork := t.findForkEntry(); isFork {
+	if entry, isFork := catalog.FindForkEntry(t.getBackup().Manifest()); isFork {
 		err = errors.Join(err, entry.WriteIfMissing(ctx, t.host.Store))
 	}
 	if err != nil {

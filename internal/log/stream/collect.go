@@ -14,6 +14,8 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/format/pack"
+	"bilberry.dev/bilberry/internal/store/deletion"
+	"bilberry.dev/bilberry/internal/store/garbage"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
@@ -98,11 +100,12 @@ func (c *collector) removeDetachedTenants(ctx context.Context) error {
 
 func (c *collector) deleteReleasedPacks(ctx context.Context) error {
 	w, index := c.writer, c.writer.Index()
-	expired := index.FindReleased(c.clock.Now().Add(-c.grace))
+	cutoff := c.clock.Now().Add(-c.grace)
+	expired := index.FindReleased(cutoff)
 	if len(expired) == 0 || w.hasPackHolder() {
 		return nil
 	}
-	if err := w.collectRuns(ctx, expired, &index); err != nil {
+	if err := w.collectRuns(ctx, cutoff, &index); err != nil {
 		return err
 	}
 	w.mutex.Lock()
@@ -178,8 +181,9 @@ func CollectAbandoned(
 	if stored.State != pack.StateAbandoned {
 		return false, objects.newStateError(errors.New("only an abandoned stream is collected by other nodes"), &stored.Index)
 	}
-	expired := stored.FindReleased(wallClock.Now().Add(-max(grace, minGrace)))
-	if err := objects.collectRuns(ctx, expired, &stored.Index); err != nil {
+	cutoff := wallClock.Now().Add(-max(grace, minGrace))
+	expired := stored.FindReleased(cutoff)
+	if err := objects.collectRuns(ctx, cutoff, &stored.Index); err != nil {
 		return false, err
 	}
 	compactedTxids, tenantErr := readCompactedTxids(ctx, &stored.Index, getCompactedTxid)
@@ -197,8 +201,9 @@ func CollectAbandoned(
 	return err == nil, err
 }
 
-// collectRuns deletes the packs of runs and empties the seals among them.
-func (s storage) collectRuns(ctx context.Context, runs []pack.Run, index *pack.Index) error {
+// collectRuns deletes the packs that index has released by cutoff, and empties the seals among them.
+func (s storage) collectRuns(ctx context.Context, cutoff chain.Time, index *pack.Index) error {
+	runs := index.FindReleased(cutoff)
 	if err := s.recordUnorderedCollection(ctx, runs, index); err != nil {
 		return err
 	}
@@ -212,13 +217,13 @@ func (s storage) collectRuns(ctx context.Context, runs []pack.Run, index *pack.I
 			}
 		}
 	}
-	return s.deletePacks(ctx, ids, index)
+	return s.deletePacks(ctx, ids, index, cutoff)
 }
 
 // deletePacks deletes ids, except the objects without an intact directory in an epoch with a loss. No piece
 // refers to their transactions and no log has replaced them, so their intact blocks may be the last copy.
-func (s storage) deletePacks(ctx context.Context, ids []pack.ID, index *pack.Index) error {
-	var keys []string
+func (s storage) deletePacks(ctx context.Context, ids []pack.ID, index *pack.Index, cutoff chain.Time) error {
+	var selected []pack.ID
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(slotBatchSize)
 	isKept := make([]bool, len(ids))
@@ -236,10 +241,10 @@ func (s storage) deletePacks(ctx context.Context, ids []pack.ID, index *pack.Ind
 	}
 	for idIndex, id := range ids {
 		if !isKept[idIndex] {
-			keys = append(keys, id.Key(s.id))
+			selected = append(selected, id)
 		}
 	}
-	return s.store.Delete(ctx, keys...)
+	return deletion.Delete(ctx, s.store, garbage.ProvePacksReleased(s.id, index, cutoff, selected))
 }
 
 // emptySeal overwrites a recorded seal with one that has no transactions and no
@@ -269,5 +274,5 @@ func (s storage) deleteVoidPacks(ctx context.Context, stored *pack.Index, startA
 			ids = append(ids, id)
 		}
 	}
-	return s.deletePacks(ctx, ids, stored)
+	return s.deletePacks(ctx, ids, stored, 0)
 }

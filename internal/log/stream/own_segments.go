@@ -5,10 +5,11 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"bilberry.dev/bilberry/internal/format/pack"
+	"bilberry.dev/bilberry/internal/store/deletion"
+	"bilberry.dev/bilberry/internal/store/garbage"
 )
 
 // A bulk transaction goes under the stream's prefix if the store refuses it under the tenant's, and always in a seal.
@@ -36,29 +37,15 @@ func (w *Writer) acceptsOwnSegments() bool {
 	return w.index.Times != nil && time.Since(w.lastPublicationTime) < recentPackAge
 }
 
-// listUnreferencedSegments returns the stream's segment objects that stored, a stored index, proves to have no reference
-// now or later: it covers the log entries of their upload. hasObjects reports whether the stream has any such object at all.
-func (s storage) listUnreferencedSegments(ctx context.Context, stored *pack.Index) (keys []string, hasObjects bool, _ error) {
-	referenced := map[string]bool{}
-	for _, ref := range stored.ListStreamSegments() {
-		for _, object := range ref.Objects {
-			referenced[object.Key] = true
-		}
-	}
+// listSegmentKeys returns the keys of the stream's segment objects.
+func (s storage) listSegmentKeys(ctx context.Context) (keys []string, _ error) {
 	for object, err := range s.store.List(ctx, s.getSegmentsPrefix(), "") {
 		if err != nil {
-			return nil, true, err
+			return nil, err
 		}
-		var epoch, offset uint64
-		if _, err := fmt.Sscanf(strings.TrimPrefix(object.Key, s.getSegmentsPrefix()), "%d-%d/", &epoch, &offset); err != nil {
-			continue
-		}
-		isCovered := stored.IsSealed(epoch) || epoch == stored.Epoch && offset < stored.ShippedOffset
-		if hasObjects = true; isCovered && !referenced[object.Key] {
-			keys = append(keys, object.Key)
-		}
+		keys = append(keys, object.Key)
 	}
-	return keys, hasObjects, nil
+	return keys, nil
 }
 
 // deleteOwnSegments deletes the segment objects that the passes of a whole grace period have found unreferenced.
@@ -68,13 +55,14 @@ func (c *collector) deleteOwnSegments(ctx context.Context) error {
 		return nil
 	}
 	stored := w.getStoredIndex()
-	keys, hasObjects, err := w.listUnreferencedSegments(ctx, &stored.Index)
-	if hasObjects {
+	keys, err := w.listSegmentKeys(ctx)
+	if len(keys) > 0 || err != nil {
 		w.mayHaveSegments.Store(true)
 	}
 	if err != nil {
 		return err
 	}
+	keys = garbage.ProveStreamSegmentsUnreferenced(w.id, &stored.Index, keys).ListKeys()
 	previous := c.unreferencedSince
 	c.unreferencedSince = map[string]time.Time{}
 	for _, key := range keys {
@@ -82,7 +70,8 @@ func (c *collector) deleteOwnSegments(ctx context.Context) error {
 			c.unreferencedSince[key] = time.Now()
 		}
 	}
-	return w.store.Delete(ctx, slices.DeleteFunc(keys, func(key string) bool { return time.Since(c.unreferencedSince[key]) < c.grace })...)
+	keys = slices.DeleteFunc(keys, func(key string) bool { return time.Since(c.unreferencedSince[key]) < c.grace })
+	return deletion.Delete(ctx, w.store, garbage.ProveStreamSegmentsUnreferenced(w.id, &stored.Index, keys))
 }
 
 // deleteAbandonedSegments requires that stored has no runs. Its last seal then had no reference for the grace period.
@@ -90,9 +79,9 @@ func (s storage) deleteAbandonedSegments(ctx context.Context, stored *pack.Index
 	if stored.Times == nil {
 		return nil
 	}
-	keys, _, err := s.listUnreferencedSegments(ctx, stored)
+	keys, err := s.listSegmentKeys(ctx)
 	if err != nil {
 		return err
 	}
-	return s.store.Delete(ctx, keys...)
+	return deletion.Delete(ctx, s.store, garbage.ProveStreamSegmentsUnreferenced(s.id, stored, keys))
 }

@@ -76,6 +76,7 @@ func (n *node) startIncarnation(ctx context.Context) (*incarnation, error) {
 	current.services.Go(func() { current.cancel(writer.Run(current.lifetime, log, streamOptions)) })
 	current.services.Go(func() { n.registerAfterIndexLoss(current.lifetime, indexLost) })
 	current.services.Go(func() { n.auditOwnRecord(current.lifetime) })
+	current.services.Go(func() { n.sweepAgedObjects(current.lifetime) })
 	n.record.onRefusal.Store(&current.cancel)
 	if err := n.record.getRefusal(); err != nil {
 		current.cancel(err)

@@ -11,6 +11,9 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/progress"
 	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/deletion"
+	"bilberry.dev/bilberry/internal/store/internal/proof"
+	"bilberry.dev/bilberry/internal/store/layout"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
@@ -51,9 +54,10 @@ func (e ForkEntry) WriteIfMissing(ctx context.Context, store objectstore.Store) 
 	return e.Write(ctx, store)
 }
 
-// Remove follows the expiry of the fork.
-func (e ForkEntry) Remove(ctx context.Context, store objectstore.Store) error {
-	return store.Delete(ctx, e.formatKey())
+// FindForkEntry returns the entry of m, or false unless that is known to be a fork.
+func FindForkEntry(m *manifest.Manifest) (ForkEntry, bool) {
+	origin, isFork := m.FindOrigin()
+	return ForkEntry{Source: origin.Tenant, Fork: m.Tenant, Name: m.Name, TokenID: origin.Creator.TokenID}, isFork
 }
 
 // ListForks returns the live forks among the next limit entries of source, and the
@@ -92,7 +96,7 @@ func ListForks(
 		// A refused fork has no owner that would remove its entry. If this fails, the next listing repeats it.
 		ctx, cancel := progress.WithStallTimeout(ctx, markingTimeout)
 		defer cancel()
-		_ = store.Delete(ctx, obsoleteKeys...)
+		_ = deletion.Delete(ctx, store, proof.New(layout.DeleteWithTenant, obsoleteKeys...))
 	}
 	return slices.DeleteFunc(forks, (*manifest.Manifest).IsDeleted), nextCursor, err
 }

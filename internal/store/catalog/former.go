@@ -125,11 +125,6 @@ func hasConcurrentHolder(ctx context.Context, store objectstore.Store, deleted *
 	}), err
 }
 
-// RemoveFormerTenant follows the expiry of the tenant id.
-func RemoveFormerTenant(ctx context.Context, store objectstore.Store, name string, id chain.TenantID) error {
-	return store.Delete(ctx, formatFormerPrefix(name)+id.String(), formatFormerPrefix(name)+id.String()+inferenceSuffix)
-}
-
 func (n listedName) isInferred(id chain.TenantID) bool {
 	key := formatFormerPrefix(n.name) + id.String() + inferenceSuffix
 	return slices.ContainsFunc(n.objects, func(object objectstore.ObjectInfo) bool { return object.Key == key })

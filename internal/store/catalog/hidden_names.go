@@ -19,13 +19,17 @@ import (
 
 const reservedNamePrefix = "reserved-names/"
 
+func formatReservedNameKey(name string, id chain.TenantID) string {
+	return reservedNamePrefix + name + "." + id.String()
+}
+
 // recordReservedName makes listings find the tenant id, which has held name, if name has a reserved suffix.
 func recordReservedName(ctx context.Context, store objectstore.Store, name string, id chain.TenantID) error {
 	if !slices.ContainsFunc(reservedSuffixes, func(suffix string) bool { return strings.HasSuffix(name, suffix) }) {
 		return nil
 	}
 	data := manifest.EncodeBinding(manifest.Binding{Name: name, Tenant: id})
-	_, err := store.Put(ctx, reservedNamePrefix+name+"."+id.String(), data, objectstore.PutOptions{IfAbsent: true})
+	_, err := store.Put(ctx, formatReservedNameKey(name, id), data, objectstore.PutOptions{IfAbsent: true})
 	if err != nil && !errors.Is(err, objectstore.ErrPreconditionFailed) {
 		return fmt.Errorf("record tenant name %q for listings: %w", name, err)
 	}

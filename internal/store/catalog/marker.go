@@ -10,6 +10,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/progress"
 	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/deletion"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/register"
 )
@@ -119,8 +120,5 @@ func (n listedName) updateMarkers(ctx context.Context, store objectstore.Store, 
 			obsoleteKeys = append(obsoleteKeys, object.Key)
 		}
 	}
-	if len(obsoleteKeys) == 0 {
-		return nil
-	}
-	return store.Delete(ctx, obsoleteKeys...)
+	return deletion.DeleteDisposable(ctx, store, obsoleteKeys...)
 }

@@ -39,23 +39,36 @@ const (
 // CopyPhases lists the phases of an exact copy in order.
 var CopyPhases = []CopyOrder{CopyData, CopyRecords, CopyEvidence, CopyCaches}
 
-// DeletionRule names the fact that allows the deletion of an object.
+// DeletionRule is a set of facts, each of which allows the deletion of an object. Packages garbage and catalog prove them.
 type DeletionRule int
 
+// DeleteNever applies to what fences a delayed writer, or undoes the rollback of such an object.
+const DeleteNever DeletionRule = 0
+
 const (
-	// DeleteNever applies to what fences a delayed writer.
-	DeleteNever DeletionRule = iota + 1
 	// DeleteUnreferenced needs a swap of the manifest that has removed the reference, and then gc_grace.
-	DeleteUnreferenced
+	DeleteUnreferenced DeletionRule = 1 << iota
 	// DeleteCompacted needs the manifest of every tenant in the object to be compacted past it, and then gc_grace.
 	DeleteCompacted
-	// DeleteWithTenant needs the manifest of the object's tenant to be a tombstone.
+	// DeleteWithTenant needs the manifest of the object's tenant to be a tombstone that serves no fork.
 	DeleteWithTenant
 	// DeleteAged needs the object to be older than any call that reads it.
 	DeleteAged
 	// DeleteAnytime applies to caches and temporary objects.
 	DeleteAnytime
+	// DeleteWithCluster needs the bucket to be recovered as a new cluster.
+	DeleteWithCluster
+	// DeleteWithSource applies to a mirror, whose promotion removes the evidence and caches that its source lacks.
+	DeleteWithSource
 )
+
+// AllowsDeletion reports whether rule, a single one, is enough to delete an object of k.
+func (k *Kind) AllowsDeletion(rule DeletionRule) bool {
+	if rule == DeleteWithSource {
+		return k.CopyOrder > CopyRecords
+	}
+	return k.Deletion&rule != 0
+}
 
 // Kind describes the objects of one key pattern. Kinds are compared by pointer.
 type Kind struct {

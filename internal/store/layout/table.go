@@ -2,9 +2,9 @@ package layout
 
 // The kinds of objects. docs/format.md names the variable parts of their keys.
 var (
-	Segment           = &Kind{"segment", "tenants/*/segments/*", "BBLK", Immutable, CopyData, DeleteUnreferenced, nil}
-	Snapshot          = &Kind{"snapshot", "tenants/*/snapshots/*/*", "BBLK", Immutable, CopyData, DeleteUnreferenced, nil}
-	Archive           = &Kind{"archive", "tenants/*/manifest-archives/*", "BBMA", Immutable, CopyData, DeleteUnreferenced, nil}
+	Segment           = &Kind{"segment", "tenants/*/segments/*", "BBLK", Immutable, CopyData, DeleteUnreferenced | DeleteWithTenant, nil}
+	Snapshot          = &Kind{"snapshot", "tenants/*/snapshots/*/*", "BBLK", Immutable, CopyData, DeleteUnreferenced | DeleteWithTenant, nil}
+	Archive           = &Kind{"archive", "tenants/*/manifest-archives/*", "BBMA", Immutable, CopyData, DeleteUnreferenced | DeleteWithTenant, nil}
 	Pack              = &Kind{"pack", "streams/*/*/packs/*", "BBPK", Immutable, CopyData, DeleteCompacted, nil}
 	StreamSegment     = &Kind{"segment", "streams/*/*/segments/*/*", "BBLK", Immutable, CopyData, DeleteCompacted, nil}
 	Manifest          = &Kind{"manifest", "tenants/*/manifest", "BBMF", Register, CopyRecords, DeleteNever, nil}
@@ -12,9 +12,9 @@ var (
 	TimeRecord        = &Kind{"time_record", "time-records/*", "BBTR", Register, CopyRecords, DeleteWithTenant, nil}
 	TimeFallback      = &Kind{"time_fallback", "time-witnesses/*", "BBTR", Register, CopyRecords, DeleteWithTenant, nil}
 	TimeWitness       = &Kind{"time_witness", "time-witnesses/*", "BBTR", Replaceable, CopyEvidence, DeleteWithTenant, nil}
-	FallbackBound     = &Kind{"version_bound", "change-witnesses/*.bound", "BBVB", Replaceable, CopyEvidence, DeleteWithTenant, nil}
+	FallbackBound     = &Kind{"version_bound", "change-witnesses/*.bound", "BBVB", Replaceable, CopyEvidence, DeleteNever, nil}
 	VersionBound      = &Kind{"version_bound", "manifest-bounds/*/*", "BBVB", Replaceable, CopyEvidence, DeleteWithTenant, nil}
-	ManifestWitness   = &Kind{"manifest_witness", "change-witnesses/*", "BBRG", Replaceable, CopyEvidence, DeleteWithTenant, nil}
+	ManifestWitness   = &Kind{"manifest_witness", "change-witnesses/*", "BBRG", Replaceable, CopyEvidence, DeleteNever, nil}
 	OwnershipMarker   = &Kind{"ownership_marker", "ownerships/*/*", "BBRG", Immutable, CopyEvidence, DeleteWithTenant, nil}
 	AbandonmentMarker = &Kind{"stream_marker", "streams/*/*/abandoned", "BBIX", Immutable, CopyEvidence, DeleteNever, nil}
 	CollectionMarker  = &Kind{"stream_marker", "streams/*/*/collected", "BBIX", Replaceable, CopyEvidence, DeleteNever, nil}
@@ -24,14 +24,14 @@ var (
 	NameHolder        = &Kind{"name_holder", "name-holders/*", "BBNM", Replaceable, CopyEvidence, DeleteNever, nil}
 	ReservedName      = &Kind{"reserved_name", "reserved-names/*", "BBNM", Immutable, CopyEvidence, DeleteWithTenant, nil}
 	ForkEntry         = &Kind{"fork_entry", "forks/*/*/*", "BBNM", Immutable, CopyEvidence, DeleteWithTenant, []string{"forks/*/*/*/*"}}
-	NodeRecord        = &Kind{"node_index", "nodes/*/index", "", Register, CopyEvidence, DeleteNever, nil}
+	NodeRecord        = &Kind{"node_index", "nodes/*/index", "", Register, CopyEvidence, DeleteWithCluster, nil}
 	Attempt           = &Kind{"attempt_record", "attempts/*", "BBAT", Immutable, CopyEvidence, DeleteAged, nil}
-	StopMarker        = &Kind{"stop_marker", "writer-stops/*", "", Replaceable, CopyEvidence, DeleteNever, nil}
-	MoveMarker        = &Kind{"move_marker", "store-moves/*/*", "", Replaceable, NotCopied, DeleteAnytime, nil}
+	StopMarker        = &Kind{"stop_marker", "writer-stops/*", "", Replaceable, CopyEvidence, DeleteWithCluster, nil}
+	MoveMarker        = &Kind{"move_marker", "store-moves/*/*", "", Replaceable, NotCopied, DeleteWithCluster, nil}
 	MirrorBranch      = &Kind{"mirror_branch", "mirror-branches/*/*", "BBRG", Immutable, NotCopied, DeleteUnreferenced, nil}
 	ClusterRecord     = &Kind{"cluster_record", "cluster", "", Register, NotCopied, DeleteNever, nil}
 	ClusterAnchor     = &Kind{"cluster_anchor", "cluster-anchor.*", "", Immutable, NotCopied, DeleteNever, nil}
-	Probe             = &Kind{"probe", "probes/*", "", Replaceable, NotCopied, DeleteAnytime, nil}
+	Probe             = &Kind{"probe", "probes/*", "", Replaceable, NotCopied, DeleteAnytime | DeleteAged, nil}
 )
 
 // Kinds lists every kind. Of two whose patterns match a key, the narrower one is first.

@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+
+	"bilberry.dev/bilberry/internal/store/deletion"
 )
 
 // checksumRefusalCodes are the errors with which stores refuse a body that does not match its checksum.
@@ -48,7 +50,7 @@ func (c *Client) sendWrongChecksum(ctx context.Context, target *endpoint) (isRef
 	if err != nil || isRefused {
 		return isRefused, err
 	}
-	return false, c.Delete(ctx, key)
+	return false, deletion.DeleteDisposable(ctx, c, key)
 }
 
 // confirmsUpload reports whether echo, the checksum in a response of e, proves that e holds a body with checksum.

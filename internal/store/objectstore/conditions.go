@@ -6,6 +6,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+
+	"bilberry.dev/bilberry/internal/store/deletion"
 )
 
 const probePrefix = "probes/"
@@ -19,7 +21,7 @@ func CheckConditions(ctx context.Context, store Store) error {
 	key := probePrefix + rand.Text()
 	etag, err := store.Put(ctx, key, []byte("initial "+key), PutOptions{})
 	if err == nil {
-		err = errors.Join(checkRefusals(ctx, store, key, etag), store.Delete(ctx, key))
+		err = errors.Join(checkRefusals(ctx, store, key, etag), deletion.DeleteDisposable(ctx, store, key))
 	}
 	if err != nil {
 		return fmt.Errorf("check the object store: %w", err)

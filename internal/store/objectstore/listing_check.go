@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/store/deletion"
 )
 
 const (
@@ -48,7 +49,7 @@ func CheckListing(ctx context.Context, store Store) error {
 	}
 	err := group.Wait()
 	if err == nil {
-		err = errors.Join(checkListedKeys(ctx, store, prefix, keys), store.Delete(ctx, keys...))
+		err = errors.Join(checkListedKeys(ctx, store, prefix, keys), deletion.DeleteDisposable(ctx, store, keys...))
 	}
 	if err != nil {
 		return fmt.Errorf("check the object store: %w", err)

@@ -19,6 +19,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/control/config"
+	"bilberry.dev/bilberry/internal/store/deletion"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
@@ -76,7 +77,7 @@ func CheckStore(ctx context.Context, store objectstore.Store) []Check {
 			}
 			return nil
 		}),
-		timeCheck("store delete", func() error { return store.Delete(ctx, key) }),
+		timeCheck("store delete", func() error { return deletion.DeleteDisposable(ctx, store, key) }),
 		NewCheck("store conditions", objectstore.CheckConditions(ctx, store), "If-None-Match and If-Match are enforced"),
 		NewCheck("store listing", objectstore.CheckListing(ctx, store), "sorted, and StartAfter is applied"),
 		checkChecksums(ctx, store),
