@@ -21,12 +21,12 @@ import (
 	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/control/peer"
 	"bilberry.dev/bilberry/internal/format/pack"
+	"bilberry.dev/bilberry/internal/store/layout"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/register"
 )
 
 const (
-	recordPrefix  = "nodes/"
 	recordVersion = 1
 	// A version above recordVersion is the highest format that the node may have written. An earlier release
 	// cannot rewrite such a record, so it never starts on data that it cannot read.
@@ -34,6 +34,8 @@ const (
 	// streamLookahead is the number of consecutive absent indexes that ends the search for a node's streams.
 	streamLookahead = 3
 )
+
+var recordPrefix = layout.NodeRecord.FormatKey()
 
 // Record is a node's registration. Only that node changes it, except for Removed and the Version of an outdated node.
 type Record struct {
@@ -60,7 +62,7 @@ type Record struct {
 // Stream returns the node's newest stream.
 func (r Record) Stream() chain.StreamID { return chain.StreamID{Node: r.Node, Number: r.StreamNumber} }
 
-func getRecordKey(node string) string { return recordPrefix + node + "/index" }
+func getRecordKey(node string) string { return layout.NodeRecord.FormatKey(node) }
 
 func readRecord(ctx context.Context, store objectstore.Store, node string) (Record, error) {
 	value, err := register.Read(ctx, store, getRecordKey(node))

@@ -13,6 +13,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/format/pack"
+	"bilberry.dev/bilberry/internal/store/layout"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
@@ -20,7 +21,6 @@ import (
 // pieces then, but its directory does, so it can still replace a damaged segment.
 
 const (
-	streamsPrefix = "streams/"
 	// maxClosureDelay bounds how long the closed time of a pack may precede the commits in it.
 	maxClosureDelay = time.Minute
 	// maxUnreadableSlotCount consecutive slots without a directory end a search, since the whole stream may be lost.
@@ -75,7 +75,7 @@ func ListStreams(ctx context.Context, store objectstore.Store) iter.Seq2[chain.S
 }
 
 func findNextStream(ctx context.Context, store objectstore.Store, startAfter string) (_ chain.StreamID, ok bool, _ error) {
-	for object, err := range store.List(ctx, streamsPrefix, startAfter) {
+	for object, err := range store.List(ctx, layout.StreamIndex.FormatKey(), startAfter) {
 		if err != nil {
 			return chain.StreamID{}, false, err
 		}

@@ -15,6 +15,7 @@ import (
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/peer"
 	"bilberry.dev/bilberry/internal/store/clusterrecord"
+	"bilberry.dev/bilberry/internal/store/layout"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/register"
 )
@@ -156,7 +157,7 @@ func (w *recordWatch) accept(record clusterrecord.Record) {
 
 // checkBucketIsUnclaimed precedes the first record of a new cluster, or of one that an earlier release has run.
 func checkBucketIsUnclaimed(ctx context.Context, store objectstore.Store) error {
-	const moveMarkerPrefix = "store-moves/"
+	moveMarkerPrefix := layout.MoveMarker.FormatKey()
 	for _, err := range store.List(ctx, moveMarkerPrefix, "") {
 		if err != nil {
 			return err

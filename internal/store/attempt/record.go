@@ -10,6 +10,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/store/layout"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
@@ -18,7 +19,7 @@ var recordFormat = chain.Format{Name: "attempt record", Magic: "BBAT", Version: 
 // Digest identifies a call and its repetitions.
 type Digest [sha256.Size]byte
 
-func getKey(digest Digest) string { return "attempts/" + hex.EncodeToString(digest[:]) }
+func getKey(digest Digest) string { return layout.Attempt.FormatKey(hex.EncodeToString(digest[:])) }
 
 // ClaimOperation returns the operation of digest, which is proposed unless another one was stored first.
 // Only the returned operation may have an effect.

@@ -13,13 +13,14 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/layout"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
 const archiveReadConcurrency = 8
 
 // ArchivePrefix returns the key prefix of the archives of id.
-func ArchivePrefix(id chain.TenantID) string { return id.KeyPrefix() + "manifest-archives/" }
+func ArchivePrefix(id chain.TenantID) string { return layout.Archive.FormatKey(id) }
 
 // ParseArchiveKey returns the base txid of the archive of id that has a copy at key.
 func ParseArchiveKey(id chain.TenantID, key string) (baseTxid chain.Txid, ok bool) {

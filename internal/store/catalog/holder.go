@@ -9,6 +9,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/layout"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
@@ -17,7 +18,7 @@ import (
 // It is written after the binding and may lag, so it counts only while that tenant is not deleted.
 
 // HolderKey returns the key of the holder of name.
-func HolderKey(name string) string { return "name-holders/" + name }
+func HolderKey(name string) string { return layout.NameHolder.FormatKey(name) }
 
 // RecordHolder makes id the holder of name. The caller has just seen name bound to id.
 func RecordHolder(ctx context.Context, store objectstore.Store, name string, id chain.TenantID) error {

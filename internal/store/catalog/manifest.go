@@ -9,6 +9,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/layout"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/register"
 )
@@ -26,7 +27,7 @@ type Stored struct {
 func (v *Stored) GetVersion() manifest.Version { return v.Manifest.GetVersion(v.Revision) }
 
 // ManifestKey returns the register key of the manifest of id.
-func ManifestKey(id chain.TenantID) string { return id.KeyPrefix() + "manifest" }
+func ManifestKey(id chain.TenantID) string { return layout.Manifest.FormatKey(id) }
 
 // ReadManifest returns the newer of the manifest of id and its witness, for a reader that must not write to the store.
 // If neither copy exists, the error has code failure.ObjectMissing and wraps objectstore.ErrNotFound.

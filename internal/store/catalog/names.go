@@ -11,11 +11,12 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/layout"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/register"
 )
 
-const namePrefix = "names/"
+var namePrefix = layout.NameBinding.FormatKey()
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)
 
@@ -43,7 +44,7 @@ func ValidateNewName(name string) error {
 }
 
 // NameKey returns the register key of the binding of name.
-func NameKey(name string) string { return namePrefix + name + "/index" }
+func NameKey(name string) string { return layout.NameBinding.FormatKey(name) }
 
 // ResolveName returns the newest tenant with name, deleted or not, or failure.TenantNotFound.
 func ResolveName(ctx context.Context, store objectstore.Store, name string) (chain.TenantID, error) {

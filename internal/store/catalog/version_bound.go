@@ -15,6 +15,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/base/progress"
 	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/layout"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
@@ -30,12 +31,12 @@ var boundFormat = chain.Format{Name: "version bound", Magic: "BBVB", Version: 1}
 
 // GetBoundPrefix returns the prefix of the version bounds of id. It sorts before the
 // tenant's objects, so a copy of a live bucket in key order has no bound that is later than its manifest.
-func GetBoundPrefix(id chain.TenantID) string { return "manifest-bounds/" + id.String() + "/" }
+func GetBoundPrefix(id chain.TenantID) string { return layout.VersionBound.FormatKey(id) }
 
 func getLoadBoundKey(id chain.TenantID) string { return GetBoundPrefix(id) + "loaded" }
 
 // GetFallbackBoundKey returns the key of the fallback bound of id. It has the prefix of the witness, which a claim needs anyway.
-func GetFallbackBoundKey(id chain.TenantID) string { return WitnessKey(id) + ".bound" }
+func GetFallbackBoundKey(id chain.TenantID) string { return layout.FallbackBound.FormatKey(id) }
 
 // DescribeBounds names the keys of all version bounds of id, for an operator who accepts a rollback.
 func DescribeBounds(id chain.TenantID) string {

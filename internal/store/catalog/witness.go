@@ -12,6 +12,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/layout"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/register"
 )
@@ -29,7 +30,7 @@ const (
 
 // WitnessKey returns the key of the witness of the manifest of id. It sorts before the tenant's
 // objects, so a copy of a live bucket in key order has everything that the copied witness references.
-func WitnessKey(id chain.TenantID) string { return "change-witnesses/" + id.String() }
+func WitnessKey(id chain.TenantID) string { return layout.ManifestWitness.FormatKey(id) }
 
 // witness is what a node saw at WitnessKey. It is zero for an absent object.
 type witness struct {

@@ -20,6 +20,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/progress"
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/layout"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
@@ -95,7 +96,7 @@ func Upload(ctx context.Context, store objectstore.Store, tenant chain.TenantID,
 }
 
 // KeyPrefix returns the prefix of the keys of all snapshots of tenant. The generation id follows it.
-func KeyPrefix(tenant chain.TenantID) string { return tenant.KeyPrefix() + "snapshots/" }
+func KeyPrefix(tenant chain.TenantID) string { return layout.Snapshot.FormatKey(tenant) }
 
 // CountChunks returns the number of chunks of chunkPageCount pages that hold pageCount pages.
 func CountChunks(pageCount, chunkPageCount uint32) int {

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"time"
 
+	"bilberry.dev/bilberry/internal/store/layout"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
@@ -21,7 +22,7 @@ type Marker struct {
 }
 
 // GetKey returns the key of the marker of node.
-func GetKey(node string) string { return "writer-stops/" + node }
+func GetKey(node string) string { return layout.StopMarker.FormatKey(node) }
 
 // Write replaces the marker of node.
 func Write(ctx context.Context, store objectstore.Store, node string, marker Marker) error {

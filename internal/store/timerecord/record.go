@@ -16,6 +16,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/store/layout"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/register"
 )
@@ -24,7 +25,7 @@ var recordFormat = chain.Format{Name: "time record", Magic: "BBTR", Version: 1}
 
 // GetKey returns the key of the register of tenant. It is outside the tenant's
 // prefix, where an owner deletes what the manifest does not reference.
-func GetKey(tenant chain.TenantID) string { return "time-records/" + tenant.String() }
+func GetKey(tenant chain.TenantID) string { return layout.TimeRecord.FormatKey(tenant) }
 
 // GetNodeRecordID returns the id of the record of the times that node has closed, which no tenant has.
 // It shows a reader that the first commit of a tenant without a record may precede the closed time.

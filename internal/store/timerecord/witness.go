@@ -8,12 +8,13 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/store/layout"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
 // GetWitnessKey returns the key of a third copy of the record of tenant, which formats 3 and 4 write after the register.
 // Most tenants have no record, so without it a lost or rolled-back register would state that every time is certain.
-func GetWitnessKey(tenant chain.TenantID) string { return "time-witnesses/" + tenant.String() }
+func GetWitnessKey(tenant chain.TenantID) string { return layout.TimeWitness.FormatKey(tenant) }
 
 // witness is what a read found at GetWitnessKey. It is zero for an absent object.
 type witness struct {
