@@ -11,7 +11,7 @@ import (
 
 func TestFormattedKeyOfEachKindIsClassifiedAsThatKind(t *testing.T) {
 	for _, kind := range layout.Kinds {
-		key := kind.FormatKey([]any{"a", 1, "c"}[:strings.Count(kind.Pattern, "*")]...)
+		key := kind.FormatKey([]any{"a", 1, "c", "d"}[:strings.Count(kind.Pattern, "*")]...)
 		if kind.Mutability == layout.Register {
 			key += ".1"
 		}

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"path"
-	"slices"
 	"strings"
 
 	"bilberry.dev/bilberry/internal/backup/verify"
@@ -20,6 +19,7 @@ import (
 	"bilberry.dev/bilberry/internal/format/segment"
 	"bilberry.dev/bilberry/internal/store/attempt"
 	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/layout"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/register"
 	"bilberry.dev/bilberry/internal/store/snapshot"
@@ -55,57 +55,42 @@ type Block struct {
 	Chunks []chain.ObjectRef `json:"chunks,omitempty"`
 }
 
-type format struct {
-	keyPattern string
-	kind       string
-	isRegister bool
-	decode     func(*Report, []byte) error
+type decodeFunc func(*Report, []byte) error
+
+// decoders has the decoder of each layout.Kind.Envelope.
+var decoders = map[string]decodeFunc{
+	"BBLK": decodeBlocks,
+	"BBPK": decodePack,
+	"BBRG": decodeWitness,
+	"BBMA": decodeWith(manifest.DecodeArchive),
+	"BBMF": decodeWith(manifest.Decode),
+	"BBNM": decodeWith(manifest.DecodeBinding),
+	"BBVB": decodeWith(catalog.DecodeVersionBound),
+	"BBIX": decodeWith(pack.DecodeIndex),
+	"BBTR": decodeWith(timerecord.DecodeRanges),
+	"BBAT": decodeWith(attempt.DecodeRecord),
+	"":     decodeWith(decodeJSON),
 }
 
-var formats = []format{
-	{"tenants/*/segments/*", "segment", false, decodeBlocks},
-	{"tenants/*/snapshots/*/*", "snapshot", false, decodeBlocks},
-	{"tenants/*/manifest-archives/*", "archive", false, decodeWith(manifest.DecodeArchive)},
-	{"streams/*/*/packs/*", "pack", false, decodePack},
-	{"tenants/*/manifest.[01]", "manifest", true, decodeWith(manifest.Decode)},
-	{"change-witnesses/*.bound", "version_bound", false, decodeWith(catalog.DecodeVersionBound)},
-	{"change-witnesses/*", "manifest_witness", false, decodeWitness},
-	{"ownerships/*/*", "ownership_marker", false, decodeWitness},
-	{"manifest-bounds/*/*", "version_bound", false, decodeWith(catalog.DecodeVersionBound)},
-	{"streams/*/*/segments/*/*", "segment", false, decodeBlocks},
-	{"streams/*/*/index.[01]", "stream_index", true, decodeWith(pack.DecodeIndex)},
-	{"streams/*/*/abandoned", "stream_marker", false, decodeWith(pack.DecodeIndex)},
-	{"streams/*/*/collected", "stream_marker", false, decodeWith(pack.DecodeIndex)},
-	{"names/*/index.[01]", "name_index", true, decodeWith(manifest.DecodeBinding)},
-	{"names/*/deleted-*", "name_marker", false, decodeWith(manifest.DecodeBinding)},
-	{"names/*/former-*", "name_marker", false, decodeWith(manifest.DecodeBinding)},
-	{"forks/*/*/*", "fork_entry", false, decodeWith(manifest.DecodeBinding)},
-	{"forks/*/*/*/*", "fork_entry", false, decodeWith(manifest.DecodeBinding)},
-	{"names/*/expired-*", "name_marker", false, decodeWith(manifest.DecodeBinding)},
-	{"name-holders/*", "name_holder", false, decodeWith(manifest.DecodeBinding)},
-	{"reserved-names/*", "reserved_name", false, decodeWith(manifest.DecodeBinding)},
-	{"time-records/*.[01]", "time_record", true, decodeWith(timerecord.DecodeRanges)},
-	{"time-witnesses/*.[01]", "time_fallback", true, decodeWith(timerecord.DecodeRanges)},
-	{"time-witnesses/*", "time_witness", false, decodeWith(timerecord.DecodeRanges)},
-	{"nodes/*/index.[01]", "node_index", true, decodeWith(decodeJSON)},
-	{"attempts/*", "attempt_record", false, decodeWith(attempt.DecodeRecord)},
-	{"store-moves/*/*", "move_marker", false, decodeWith(decodeJSON)},
-	{"cluster.[01]", "cluster_record", true, decodeWith(decodeJSON)},
-	{"cluster-anchor.[01]", "cluster_anchor", false, func(*Report, []byte) error { return nil }},
-	{"writer-stops/*", "stop_marker", false, decodeWith(decodeJSON)},
+type format struct {
+	kind       string
+	isRegister bool
+	decode     decodeFunc
 }
 
 // DescribeObject reads the object at key, which is relative to the bucket or to the
 // store's prefix. A damaged object gives failure.ObjectMissing or failure.ObjectCorrupt.
 func DescribeObject(ctx context.Context, store objectstore.Store, key string) (Report, error) {
 	for _, candidate := range []string{strings.TrimPrefix(key, store.BucketKey("")), key} {
-		index := slices.IndexFunc(formats, func(known format) bool {
-			isMatch, _ := path.Match(known.keyPattern, candidate)
-			return isMatch
-		})
-		if index >= 0 {
-			return formats[index].readObject(ctx, store, candidate)
+		kind, isKnown := layout.ClassifyKey(candidate)
+		if !isKnown || kind == layout.Probe {
+			continue
 		}
+		selected := format{kind: kind.Name, isRegister: kind.Mutability == layout.Register, decode: decoders[kind.Envelope]}
+		if kind == layout.ClusterAnchor {
+			selected.decode = func(*Report, []byte) error { return nil } // Only its time matters.
+		}
+		return selected.readObject(ctx, store, candidate)
 	}
 	return Report{}, failure.Errorf(failure.InvalidRequest,
 		"key %q is not that of a segment, snapshot, pack, manifest, archive or index under prefix %q", key, store.BucketKey(""))
