@@ -14,6 +14,8 @@ import (
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/vfs/memfs"
+	"bilberry.dev/bilberry/internal/control/config"
+	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/server/client"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 )
@@ -165,19 +167,28 @@ func TestUnshippedTransactionDoesNotBlockTheFailoverOfOtherTenants(t *testing.T)
 func TestTransactionUnderTheStreamIsRewrittenAndThenDeleted(t *testing.T) {
 	for label, hasFailover := range map[string]bool{"by the writer": false, "by a seal": true} {
 		t.Run(label, func(t *testing.T) {
-			runScenario(t, func(f *fixture) {
+			settings := config.Default()
+			settings.GCGrace = time.Minute
+			runWithOptions(t, cluster.Options{Settings: settings, NodeCount: 3}, func(f *fixture) {
 				f.commitUnshippableTransaction()
 				prefix := f.readManifest().Owner.Stream.KeyPrefix() + "segments/"
 				hasStreamSegment := func() bool {
 					return slices.ContainsFunc(f.CloneStore().Keys(), func(key string) bool { return strings.HasPrefix(key, prefix) })
 				}
 				if hasFailover {
-					f.takeDown(f.owner)
+					former := f.owner
+					f.takeDown(former)
+					f.waitForFailover(former)
 				}
 				time.Sleep(time.Minute)
 				require.True(f.t, hasStreamSegment())
 				f.refuseUploads()
-				time.Sleep(3 * time.Hour)
+				time.Sleep(2 * settings.CompactionInterval)
+				require.Equal(f.t, f.waitForStatus().CommitTxid, f.readManifest().Compacted.Txid)
+				for _, key := range f.listKeys(manifest.KindSegment) {
+					require.NotContains(f.t, key, prefix)
+				}
+				time.Sleep(10 * time.Minute)
 				require.False(f.t, hasStreamSegment())
 				require.NoError(f.t, f.checkEveryTxid())
 				report, err := f.admin.VerifyTenant(f.ctx, name)
