@@ -179,7 +179,7 @@ func (s *Snapshotter) FindRolloverTime(m *manifest.Manifest, _ chain.Time) chain
 // RollOver ends a generation that is too old or too costly to replay.
 func (s *Snapshotter) RollOver(ctx context.Context) error {
 	reason := manifest.ReasonRetention
-	if m := s.Committer.Manifest(); !m.IsExpired() && compaction.ExceedsReplayBudget(m) {
+	if m := s.Committer.Manifest(); !m.IsTombstone() && compaction.ExceedsReplayBudget(m) {
 		reason = manifest.ReasonReplayCost
 	}
 	_, err := s.CommitGeneration(ctx, reason, nil)

@@ -57,7 +57,7 @@ func (h *hydration) isNeeded() bool {
 	if tenant == nil {
 		return h.executor.local.IsStandby()
 	}
-	return tenant.getBackup() != nil && !tenant.getBackup().Manifest().IsShared() && !tenant.getBackup().Manifest().IsExpired()
+	return tenant.getBackup() != nil && !tenant.getBackup().Manifest().IsShared() && !tenant.getBackup().Manifest().IsTombstone()
 }
 
 // startIfNeeded starts the hydration, or ends the delay before its next attempt. It returns nil if none is needed.

@@ -146,7 +146,7 @@ func (r *restoration) publishThrough(ctx context.Context, txid chain.Txid) error
 
 func (r *restoration) beginUndeletion(context.Context) (lifecycle.Event, error) {
 	err := r.tenant.commitChange(func(next *manifest.Manifest) error {
-		if next.IsExpired() {
+		if next.IsTombstone() {
 			return failure.Errorf(failure.PointExpired, "the backup of the deleted tenant %q has expired", next.Name)
 		}
 		if next.DeletedAt != 0 {

@@ -121,7 +121,7 @@ func (n *node) recreateLostEpoch(ctx context.Context, ended *incarnation) error 
 	} else if !stream.IsIndexLost(err) {
 		return err
 	}
-	manifests := slices.DeleteFunc(ended.tenants.ListLastManifests(), func(last *catalog.Versioned) bool {
+	manifests := slices.DeleteFunc(ended.tenants.ListLastManifests(), func(last *catalog.Verified) bool {
 		return last.Manifest.Owner.Stream != request.Stream
 	})
 	for _, last := range manifests {
@@ -142,7 +142,7 @@ func (n *node) recreateLostEpoch(ctx context.Context, ended *incarnation) error 
 			return nil
 		}
 		isAbandoned = isAbandoned || outcome.IsAbandoned || len(outcome.TakenTenants) > 0
-		manifests = slices.DeleteFunc(manifests, func(last *catalog.Versioned) bool {
+		manifests = slices.DeleteFunc(manifests, func(last *catalog.Verified) bool {
 			return slices.Contains(outcome.TakenTenants, last.Manifest.Tenant)
 		})
 	}
@@ -187,7 +187,7 @@ func (n *node) sealLostEpoch(ctx context.Context, ended *incarnation, isAbandone
 	return n.replication.SealFromOwnLog(ctx, id, epoch, max(ended.leader.DurableOffset(), ended.writer.GetScannedOffset()))
 }
 
-func (n *node) recreateManifests(ctx context.Context, manifests []*catalog.Versioned) error {
+func (n *node) recreateManifests(ctx context.Context, manifests []*catalog.Verified) error {
 	var group errgroup.Group
 	group.SetLimit(manifestRecreationConcurrency)
 	for _, last := range manifests {
