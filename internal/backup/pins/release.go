@@ -114,10 +114,10 @@ func (r *Registry) applyState(m *manifest.Manifest, pin *manifest.Pin, state for
 	if r.Tenant.IsFutureTime(pin.CreatedAt) {
 		pin.CreatedAt = r.Tenant.Clock.Now()
 	}
-	switch {
-	case state == forkDependent, state == forkShared:
+	switch state {
+	case forkDependent, forkShared:
 		pin.IsForkCreated, pin.ForkLostAt, pin.IsShared = true, 0, pin.IsShared || state == forkShared
-	case state == forkLost:
+	case forkLost:
 		pin.ForkLostAt = cmp.Or(pin.ForkLostAt, r.Tenant.Clock.Now())
 		retention := r.GetRetention(m)
 		return retention == 0 || r.Tenant.FindCutoff(max(retention, r.NodeRetention)) < pin.ForkLostAt

@@ -17,7 +17,7 @@ const (
 	multiplexProtocol = "bilberry-multiplex"
 	// multiplexedPrefix selects the SQL routes, whose requests are many and small.
 	multiplexedPrefix = "/db/"
-	// redialInterval separates the attempts to connect, which a node of an earlier release refuses.
+	// redialInterval separates the attempts to connect.
 	redialInterval = 2 * time.Second
 )
 

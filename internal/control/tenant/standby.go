@@ -30,7 +30,7 @@ type followRequest struct {
 type followResponse struct {
 	// IsAtHead is false while the standby is hydrating.
 	IsAtHead bool
-	// AbsentCount is the number of pages that it has yet to hydrate. Earlier releases omit it.
+	// AbsentCount is the number of pages that it has yet to hydrate.
 	AbsentCount int
 }
 

@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -195,9 +194,6 @@ func (s *Service) readRemoteEntries(ctx context.Context, log protocol.LogID, sou
 		reply, replied := s.requestFrames(ctx, source.Node, log, offset)
 		if !replied {
 			return reply, fmt.Errorf("node %s did not answer a read of %s at offset %d", source.Node, log, offset)
-		}
-		if len(reply.Frames) == 0 {
-			reply.Start = cmp.Or(reply.Start, source.Start) // An earlier release states no next offset.
 		}
 		return reply, nil
 	})

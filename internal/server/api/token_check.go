@@ -19,7 +19,7 @@ import (
 // from that owner, and a request that holds resources on its way there, are authorized by authorizeAtOwner.
 
 const (
-	// authorizeOnlyHeader marks the empty message of authorizeAtOwner. An earlier release runs it, without effect.
+	// authorizeOnlyHeader marks the empty message of authorizeAtOwner.
 	authorizeOnlyHeader = "Bilberry-Authorize-Only"
 	// slowUploadDelay is how long an upload may take before its token is checked.
 	slowUploadDelay = 250 * time.Millisecond
