@@ -57,26 +57,21 @@ func (t *Tenant) VerifyRange(ctx context.Context, fromTxid, toTxid chain.Txid) (
 	return t.reporter.CompleteReport(ctx, check.Findings)
 }
 
-// RecoverFromManifest ends an accepted loss as far as the segments of encodedCopy, a stored copy of the manifest, allow.
+// RecoverFromManifest ends a loss as far as the segments of encodedCopy, a stored copy of the manifest, allow.
 func (t *Tenant) RecoverFromManifest(ctx context.Context, encodedCopy []byte) error {
 	offered, err := catalog.DecodeManifestCopy(t.resources.ID, encodedCopy)
 	if err != nil {
 		return failure.Errorf(failure.InvalidRequest, "manifest is not an intact copy of %s: %s", catalog.ManifestKey(t.resources.ID), err.Error())
 	}
-	return t.recoverGaps(ctx, offered.Manifest)
-}
-
-func (t *Tenant) recoverGaps(ctx context.Context, offered *manifest.Manifest) error {
-	if !repair.MayRecoverGap(t.Manifest(), offered) {
-		return nil
-	}
 	// A gap is extended only once compaction has passed it.
-	if err := t.CompactTail(ctx); err != nil {
-		return err
+	if m := t.Manifest(); len(m.Gaps) > 0 && m.Compacted.Txid < m.Gaps[len(m.Gaps)-1].Base.Txid {
+		if err := t.CompactTail(ctx); err != nil {
+			return err
+		}
 	}
-	damage := verify.Findings{}
-	err := t.runExplicit(ctx, t.locks.verification, func(ctx context.Context) error {
-		return damage.AddDamage(t.repairer.RecoverGaps(ctx, offered)) // That of offered is none of this tenant's.
+	damage := verify.Findings{} // It may be in the objects of offered, which this tenant does not reference.
+	err = t.runExplicit(ctx, t.locks.verification, func(ctx context.Context) error {
+		return damage.AddDamage(t.repairer.RecoverFromManifest(ctx, offered.Manifest))
 	})
 	return cmp.Or(err, damage.GetFirstError())
 }

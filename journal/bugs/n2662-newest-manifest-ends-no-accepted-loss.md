@@ -1,6 +1,6 @@
 # n2662. After `accept-loss`, the newest manifest does not end the loss of a rollback
 
-**Status:** Open.
+**Status:** Fixed.
 
 **Found by:** an independent tester, as the remainder of [s210](s210-rollback-over-a-compaction-blames-the-index.md).
 
@@ -8,6 +8,8 @@
 
 **Cause:** `accept-loss` gives the rolled-back manifest a later ownership, which supersedes the returned version. Nothing adopts unreferenced segments, so the orphan sweep should delete them later; that was not run.
 
-**Fix:** None was tried. It needs a merge of two manifests, or a search of unreferenced segments by their checksums. Refusing `accept-loss` would strand a tenant whose newest manifest is gone.
+**Fix:** `verify --manifest FILE` takes the version from before the rollback. Its segments are offered like a former owner's log, and to the recovery of a gap, after the last restorable state has been compared in both histories. They are rewritten under new keys. A first version served only gaps, and failed this bug's test: with an intact log `accept-loss` makes no gap, and the tenant has a lost tail.
 
-**Test:** `TestNewestManifestEndsTheAcceptedLossOfARollback` in `test/lifecycle`, expected to fail.
+Rejected: adopting listed segments, because a fenced writer's uncommitted upload continues the same checksum; and reading the version that an operator puts back, because whichever node first reads it undoes that from the witness, so the owner may never see it. Putting it back after `accept-loss` therefore still changes nothing. The orphan sweep kept only segments that start in a lost range. It now keeps every one before the end of such a loss, since a merge may have made it span the loss's start.
+
+**Test:** `TestNewestManifestEndsTheAcceptedLossOfARollback` in `test/lifecycle`.

@@ -8,11 +8,14 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/store/catalog"
 )
 
 func TestInferredRecordOfAnAbortedCreationHidesNoFormerHolder(t *testing.T) {
-	runScenario(t, func(f *fixture) {
+	settings := config.Default()
+	settings.GCGrace = 5 * time.Second
+	runWithSettings(t, settings, func(f *fixture) {
 		f.interruptCreationOfFormat3()
 		holder, err := f.admin.DeleteTenant(f.ctx, name)
 		require.NoError(f.t, err)
@@ -31,6 +34,6 @@ func TestInferredRecordOfAnAbortedCreationHidesNoFormerHolder(t *testing.T) {
 
 		require.NotEmpty(f.t, f.listKeysWithPrefix(prefix+f.id.String()))
 		f.requireSuccess(f.admin.UpdateSettings(f.ctx, "id:"+f.id.String(), adminapi.TenantSettings{Retention: "60s"}))
-		require.Eventually(f.t, func() bool { return len(f.listKeysWithPrefix(prefix+f.id.String())) == 0 }, 6*time.Hour, time.Minute)
+		require.Eventually(f.t, func() bool { return len(f.listKeysWithPrefix(prefix+f.id.String())) == 0 }, 10*time.Minute, time.Second)
 	})
 }

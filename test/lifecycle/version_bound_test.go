@@ -10,7 +10,8 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/store/catalog"
-	"bilberry.dev/bilberry/internal/testsupport/knownbug"
+	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
+	"bilberry.dev/bilberry/internal/store/register"
 )
 
 func TestRollbackOfAnUndeletionFreesNoName(t *testing.T) {
@@ -171,18 +172,59 @@ func TestRollbackOverACompactionNamesTheManifest(t *testing.T) {
 func TestNewestManifestEndsTheAcceptedLossOfARollback(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		putBack := f.rollBackOverCompaction()
+		rollBack := f.saveManifest()
+		putBack()
+		newest, err := f.CloneStore().Get(f.ctx, register.CopyKeys(catalog.ManifestKey(f.id))[0])
+		require.NoError(f.t, err)
+		rollBack()
 		f.requireSuccess(f.admin.AcceptLoss(f.ctx, f.owner.ID, adminapi.AcceptLossRequest{Confirm: f.owner.ID}))
 		time.Sleep(time.Minute)
+		require.ErrorContains(f.t, f.checkEveryTxid(), "are lost")
 
-		putBack()
-		// The manifest names the stopped node until the present owner has noticed the rollback and rewritten it.
-		f.waitUntil(func() error {
-			_, err := f.admin.VerifyTenant(f.ctx, name)
-			if err != nil {
-				f.requireCode(failure.Unavailable, err)
-			}
-			return err
-		})
-		knownbug.ExpectFailure(f.t, "n2662", `txids \d+ to \d+ of generation \S+ are lost`, f.checkEveryTxid())
+		for expectedCode, encoded := range map[failure.Code][]byte{
+			failure.InvalidRequest: newest.Data[:len(newest.Data)-1], failure.Conflict: f.encodeOtherHistory(newest.Data),
+		} {
+			_, err = f.admin.VerifySelection(f.ctx, name, adminapi.VerifyRequest{Manifest: encoded})
+			f.requireCode(expectedCode, err)
+		}
+		for range 2 {
+			result, err := f.admin.VerifySelection(f.ctx, name, adminapi.VerifyRequest{Manifest: newest.Data})
+			require.NoError(f.t, err)
+			require.True(f.t, result.OK)
+			require.NoError(f.t, f.checkEveryTxid())
+		}
 	})
+}
+
+func TestNewestManifestRecoversTheGapOfARollbackAndALostLog(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createCompactedTenant()
+		rollBack := f.saveManifestAndWitness()
+		f.insertRows(2)
+		f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
+		time.Sleep(30 * time.Second) // The stream's index drops the compacted pieces.
+		f.takeDown(f.owner)
+		newest, err := f.CloneStore().Get(f.ctx, register.CopyKeys(catalog.ManifestKey(f.id))[0])
+		require.NoError(f.t, err)
+		rollBack()
+		f.loseDisks(f.Machines[1:])
+		f.acceptLoss(f.owner)
+		f.waitForStatus()
+		require.Len(f.t, f.readManifest().Gaps, 1)
+		require.ErrorContains(f.t, f.checkEveryTxid(), "are lost")
+
+		f.requireSuccess(f.admin.VerifySelection(f.ctx, name, adminapi.VerifyRequest{Manifest: newest.Data}))
+		require.NoError(f.t, f.checkEveryTxid())
+	})
+}
+
+// encodeOtherHistory returns a valid copy of a manifest that ends where encoded does, without any earlier state.
+func (f *fixture) encodeOtherHistory(encoded []byte) []byte {
+	stored, err := catalog.DecodeManifestCopy(f.id, encoded)
+	require.NoError(f.t, err)
+	current := stored.Manifest.CurrentGeneration()
+	current.Base, current.Segments = current.End(), nil
+	changed, err := catalog.CreateManifest(f.ctx, memstore.New(), stored.Manifest)
+	require.NoError(f.t, err)
+	return changed.EncodeCopy()
 }

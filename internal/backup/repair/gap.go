@@ -12,17 +12,17 @@ import (
 	"bilberry.dev/bilberry/internal/store/catalog"
 )
 
-// RecoverGaps writes segments for the published transactions that an accepted loss has retired, as far as their packs
+// recoverGaps writes segments for the published transactions that an accepted loss has retired, as far as their packs
 // are readable again, or offered has their segments. That is nil or another version of the manifest. The tenant has
-// continued without them, so they form a branch from the gap's parent. The caller excludes verifications.
-func (r *Repairer) RecoverGaps(ctx context.Context, offered *manifest.Manifest) error {
+// continued without them, so they form a branch from the gap's parent.
+func (r *Repairer) recoverGaps(ctx context.Context, offered *manifest.Manifest) error {
 	m := r.Committer.Manifest()
 	for _, gap := range m.Gaps {
 		missing, isMissing := gap.FindUnrecoveredRange()
 		if !isMissing || m.Compacted.Txid < gap.Base.Txid {
 			continue
 		}
-		sources, err := r.listOfferedSources(ctx, offered, gap)
+		sources, err := r.listOfferedSources(ctx, offered, gap.GetLastRestorable())
 		if err != nil {
 			return err
 		}

@@ -232,7 +232,7 @@ func (r *Repairer) reviewMarks(ctx context.Context, keys []string) (verify.Findi
 
 // recoverLostRanges rewrites what has a copy outside the chain: skipped transactions, and the oldest snapshot.
 func (r *Repairer) recoverLostRanges(ctx context.Context) error {
-	if err := r.RecoverGaps(ctx, nil); err != nil {
+	if err := r.recoverGaps(ctx, nil); err != nil {
 		return err
 	}
 	// A mark stays until it expires, and must not make each verification wait for the merges that hold RewriteLock.

@@ -93,7 +93,11 @@ func (s *Sweeper) sweepKeys(ctx context.Context, keys []string, compactedTxid ch
 func isInLostRange(m *manifest.Manifest, key string) bool {
 	firstTxid, ok := segment.ParseKey(key)
 	_, isLost := m.FindLostRange(firstTxid)
-	return ok && isLost
+	// A key does not show where its segment ends. A merge that a rollback has undone may have extended one into the loss.
+	mayReachLoss := slices.ContainsFunc(m.Damaged, func(mark manifest.Damage) bool {
+		return mark.Kind == manifest.KindPack && firstTxid <= mark.Range.ToTxid
+	}) || slices.ContainsFunc(m.ListRangesKeptInPacks(), func(kept chain.Range) bool { return firstTxid <= kept.ToTxid })
+	return ok && (isLost || mayReachLoss)
 }
 
 // addOrphans checks orphans against the references that m gained since inspected, and makes the rest garbage.

@@ -99,7 +99,7 @@ func (n *node) recreateAbandonedIndex(ctx context.Context, request epochOutcomeR
 			return fmt.Errorf("that version names stream %s, which has failed over, and is not that of the witness", abandoned.id)
 		}
 	}
-	if err := catalog.CheckOwnershipNotRolledBack(ctx, n.store, last.Manifest); err != nil {
+	if err := catalog.CheckOwnershipIsLatest(ctx, n.store, last.Manifest); err != nil {
 		return err
 	}
 	// A successor may have failed over in turn, so even a node without tenants must answer.
