@@ -28,7 +28,7 @@ type Tenant struct {
 }
 
 // Adopt takes over a tenant whose healed manifest names this node's stream. It does no I/O.
-func (s *Service) Adopt(current *catalog.Versioned, source Source) *Tenant {
+func (s *Service) Adopt(current *catalog.Verified, source Source) *Tenant {
 	m := current.Manifest
 	t := &Tenant{
 		service: s, source: source, tasks: task.NewGroup(context.Background()),

@@ -46,6 +46,36 @@ func TestClusterOfEachReleaseOpensAfterAllNodesStop(t *testing.T) {
 	}
 }
 
+func TestClusterOfEachReleaseOpensWithoutOneOfItsMachines(t *testing.T) {
+	for _, commit := range releaseCommits[:len(releaseCommits)-1] {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			cluster := startLoadedCluster(t, commit)
+			cluster.recordStatesAndForks()
+			cluster.killNodes()
+			upgraded, absent := cluster.Nodes[:2], cluster.Nodes[2]
+			for _, node := range upgraded {
+				node.Command[0] = clustertest.BuildBinary(t)
+				require.NoError(t, node.Start())
+			}
+			waitForLogText(t, upgraded[0], "awaited_node="+absent.ID)
+
+			require.NoError(t, absent.Start())
+			waitForLogText(t, absent, "nodes/"+absent.ID+"/index")
+			require.NoError(t, absent.Kill())
+			cluster.requireSuccess(cluster.admin.RemoveNode(t.Context(), absent.ID))
+			require.Eventually(t, func() bool { return countNodesWithOpenGate(cluster.testCluster) == len(upgraded) },
+				time.Minute, 100*time.Millisecond)
+
+			require.NoError(t, absent.EraseDisk())
+			absent.Command[0] = clustertest.BuildBinary(t)
+			require.NoError(t, devcluster.StartAll(t.Context(), cluster.Nodes))
+			cluster.requireCompleteUpgrade()
+			cluster.requireForks()
+		})
+	}
+}
+
 func TestNodeRefusesToRunBesideAReleaseBeforeFormat4(t *testing.T) {
 	for _, commit := range releaseCommits[:len(releaseCommits)-1] {
 		t.Run(commit, func(t *testing.T) {
