@@ -32,9 +32,3 @@ func (m *Manifest) IsDeleted() bool { return m.GetState() != Live }
 
 // IsTombstone reports whether the State is Expired or Fence, so that m has no generations. That justifies no deletion.
 func (m *Manifest) IsTombstone() bool { return m.ExpiredAt != 0 }
-
-// IsExpired is the former name of IsTombstone.
-func (m *Manifest) IsExpired() bool { return m.IsTombstone() }
-
-// IsFence reports whether the State is Fence.
-func (m *Manifest) IsFence() bool { return m.GetState() == Fence }

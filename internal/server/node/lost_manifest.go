@@ -62,7 +62,7 @@ func (n *node) recreateInheritedManifest(ctx context.Context, current *incarnati
 }
 
 // checkNoHandoffWasCommitted covers a handoff as the last epoch ended. indexed is the tenant's entry in this node's index.
-func (n *node) checkNoHandoffWasCommitted(ctx context.Context, request epochOutcomeRequest, indexed pack.Tenant, last *catalog.Versioned) error {
+func (n *node) checkNoHandoffWasCommitted(ctx context.Context, request epochOutcomeRequest, indexed pack.Tenant, last *catalog.Verified) error {
 	replies, err := n.askForOutcomes(ctx, request, cluster.CallPossibleOwners)
 	if err := checkNoTenantIsTaken(replies, err); err != nil {
 		return err

@@ -61,6 +61,3 @@ func readManifestByName(
 	}
 	return current.Manifest, nil
 }
-
-// ReadManifestHint is the former name of ReadHint.
-var ReadManifestHint = ReadHint

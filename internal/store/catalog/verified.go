@@ -21,12 +21,6 @@ type Verified struct{ verifiedManifest }
 // verifiedManifest has an unexported name, so that no other package converts a Stored.
 type verifiedManifest = Stored
 
-// Versioned is the former name of Verified.
-type Versioned = Verified
-
-// HealManifest is the former name of ReadVerified.
-var HealManifest = ReadVerified
-
 // GetStored returns v for a function that needs no verification.
 func (v *Verified) GetStored() *Stored { return &v.verifiedManifest }
 
