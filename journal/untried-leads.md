@@ -20,7 +20,7 @@ Independent testers noted these while they checked the [fixes](bugs). None is co
 | Disk space | By the code, stalled exports at different txids each keep their undo images, and are never ended for a writer (n2392). Only the admin token can export. |
 | Forks | The mark for valid objects that restore another database may expire before a fork is notified (n1833). In a run that replaced a chunk with another valid one, the fork was notified. |
 | Forks | A refused fork has no pin. Once, a verification within its minute of retention logged that as damage. |
-| Emptied bucket | After a crash too, a fork was refused because a node "does not answer", in 3 of 4 runs before s190. n1815's fix may rebuild an old state once the successor is removed. |
+| Emptied bucket | After a crash too, a fork was refused because a node "does not answer", in 3 of 4 runs before s190. |
 | Bucket move | `hasOnlyReplacedDisks` takes a node that is not ready for one that never served. One attempt did not show it. A continuous mirror might copy a handshake's challenge to a node with an empty disk. |
 | Manifests | A claimer of an earlier release ignores version bounds. |
 | Store | Objects in `attempts/`, `ownerships/` and `change-witnesses/` are never deleted, and an owner token created 900 of the first kind in 11 s. |

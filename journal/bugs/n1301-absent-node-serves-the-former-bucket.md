@@ -15,3 +15,5 @@ That left two cases: only one of the former nodes has moved, or an empty disk ga
 No fix exists if the moved nodes cannot write to the former bucket. The absent node's disk, that bucket and the network are then exactly as after a stop in which the other machine was lost, when it must serve without an operator (O7). Refusing such a move would rule out leaving a store that is gone or has other credentials (O14).
 
 **Test:** `missed_move_test.go` and `move_marker_test.go` in `internal/server/node`. `TestNodeWaitsAfterAMoveThatLeftNoEvidence`, whose nodes cannot reach the former bucket, is expected to fail.
+
+**Closed** by [the cluster record](../cluster-record.md), which deleted the code and tests above. A move commits by retiring the former bucket, so it cannot happen without leaving that evidence. `TestNodeThatMissedAPromotionRefusesTheFormerBucketAndJoinsTheNewOne`. A bucket that an earlier release left without a marker has no evidence, and gains an active record if a node starts on it.

@@ -9,3 +9,5 @@
 **Fix:** Open. The upgraded nodes have the same records as those of a rehearsal that began on such a release and was upgraded, so accepting them would let original nodes serve that copy. The error now names the remedy: an empty `data_dir`.
 
 **Test:** `TestNodeJoinsAfterAMoveOfAnEarlierRelease` in `internal/server/node` is expected to fail.
+
+**Closed** by [the cluster record](../cluster-record.md), which deleted the code and tests above. A node that missed a promotion joins by its cluster id, with no peer's help. A disk that missed a move by an earlier release exits at once, and its error names the empty `data_dir` as the remedy. `TestNodeThatMissedAPromotionRefusesTheFormerBucketAndJoinsTheNewOne`.

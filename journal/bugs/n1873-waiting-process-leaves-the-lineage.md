@@ -9,3 +9,5 @@
 **Fix.** A process saves its id as soon as it has accepted the store. Cost: two fsyncs at each start. It cannot do so before it registers, because a node that refuses its store must leave `data_dir` unchanged. After a crash between the two, or on a full disk, the successor's copies count once it has registered. Two remedies were rejected unbuilt. Saving first lets 16 failed starts push the registered id out of the lineage. Registering the id only once it is saved leaves a waiting process on a cloned disk under its predecessor's id, which risks the loss of n1504 to avoid a wait. No other remedy exists while the id is not on the disk: that disk then equals a clone from before the registration, whose log copies must not count.
 
 **Test.** `TestRegisteredProcessIsInTheLineageBeforeItServes`. `TestPeerAcceptsTheSuccessorOfARegisteredProcessThatSavedNoLineage` shows the case that is still open.
+
+**Closed.** The file `processes` is overwritten in place just before the registration, after every check that can refuse the store. It holds two ids, the new one and the one that the stored record names, so failed starts evict nothing. Cost: two fsyncs at each start. `TestSuccessorOfAProcessThatCrashesAsItRegistersContinuesIt` and `TestFailedStartsKeepTheRegisteredProcessInTheLineage`.

@@ -13,3 +13,5 @@ Two such nodes still served their own tenants for ever, since each is the other'
 Two cases cannot be fixed. Nodes that are cut off from both the store and the others see a store outage with a partition, in which they must serve (P6). Replaced nodes that are cut off from the others alone see what the original sees in a rehearsal (O13). A request that was running when the pause began can still be acknowledged; a check in the commit path was not built.
 
 **Test:** `TestRemovedNodesThatMayHaveMissedAMoveStayRemovedAndAbandonNoStream` and `move_watch_test.go` in `internal/control/cluster`. `TestRemovedNodeThatRunsOnAfterAMoveRefusesWrites` in `internal/server/node` is expected to fail while the node is cut off, and requires the refusal afterwards.
+
+**Closed** by [the cluster record](../cluster-record.md), which deleted the code and tests above. `store promote` refuses while the stream of any node, removed or not, is unsealed. What remains after `accept-loss` or `cluster recover` is [assumption A4](../assumptions-a1-a4.md). `TestPromotionIsUndoneWhileARemovedNodeStillRuns`.

@@ -17,3 +17,5 @@ No fix exists. An empty disk has only the bucket and the network to go by, and a
 - A refusing node could leave a marker in the copy. That misses empty disks that start before it, and blocks the documented recovery from an outdated copy, which is a refusal followed by empty disks.
 
 **Test:** `empty_disk_move_test.go` in `internal/server/node`. `TestEmptyDiskThatStartsFirstDoesNotServeARefusedCopy` is expected to fail.
+
+**Closed** by [the cluster record](../cluster-record.md), which deleted the code and tests above. No disk serves a copy until a command has activated it. `TestNoDiskServesACopyAtAnyURL`.

@@ -13,3 +13,5 @@ The rest is open. A clone of a stopped node has the same disk, stores and peers 
 The fix of [n2103](n2103-removed-node-serves-the-former-bucket.md) has widened it, as an independent tester showed. A store outage of 4 s began 0.5 s after a clone's marker, and both running originals stopped serving every tenant; before that fix, only the stopped node's tenant waited. A node reads the marker every 10 s, so it does not know that this one preceded the outage. The fix stays, since n2103 loses writes.
 
 **Test:** `TestUninterruptedNodeThatSawAStopFailsOverDespiteAMoveMarker` in `internal/control/cluster`, and `TestUnclonedNodeStartsAloneAfterARehearsalOnAClonedDisk`, which is expected to fail.
+
+**Closed** by [the cluster record](../cluster-record.md), which deleted the code and tests above. Nothing writes to the original bucket: a cloned disk refuses a copy and a recovered cluster. `TestNoDiskServesACopyAtAnyURL`.

@@ -13,3 +13,5 @@
 **Not repaired:** the name of a tenant that was deleted before format 4, or has expired. That takes an upgrade or the expiry of a name's newest tenant between the two copies.
 
 **Tests:** `TestCopyWithOutdatedNamesIsRepaired` and `TestCopyWithAnOutdatedMarkerListsAnUndeletedTenant` in `internal/server/node`. `TestCopyWithOutdatedNamesOfFormat3IsRepaired` is expected to fail. On real processes, copies of buckets with lost, corrupt or outdated names, or with interrupted creations and deletions, were accepted, and no name object of an intact, cleanly stopped bucket changed.
+
+**Closed** by [the cluster record](../cluster-record.md), which deleted the code and tests above. Nodes accept no outside copy, and `store promote` copies the names of a frozen bucket. `TestPromotionKeepsEveryAcknowledgedWriteAndTheNewestTenantOfAName`.

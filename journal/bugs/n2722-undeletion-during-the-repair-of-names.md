@@ -9,3 +9,5 @@
 **Open.** No fix was tried. Every node would have to wait for the repairs of all others, also of one that stops meanwhile.
 
 **Test:** `TestUndeletionDuringTheRepairOfNamesSelectsNoFormerTenant` in `internal/server/node`, expected to fail.
+
+**Closed** by [the cluster record](../cluster-record.md), which deleted the code and tests above. `store promote` copies the names of a frozen bucket, and `cluster recover` rebuilds them before any node serves. `TestPromotionKeepsEveryAcknowledgedWriteAndTheNewestTenantOfAName`.

@@ -13,3 +13,5 @@
 **Open.** After a pause of 8 s, the nodes still served the copy. Peers that stay cut off look like peers that are down, and a complete copy looks like the original. Waiting for them would block every restart beside a lost machine, so no check at the start can close that case. Stopping a node when a former peer first answers from another store was rejected without a trial: both sides see the same, so a misdirected peer would stop nodes of the original, and writes are acknowledged by then.
 
 **Test:** `TestNodesWaitOnACopyWhileHandshakesOutlastTheProbes` in `internal/server/node`. `TestNodesWaitOnACopyWhileTheirFormerPeersAreCutOff` is an expected failure.
+
+**Closed** by [the cluster record](../cluster-record.md). A copy made through the S3 API has other anchors, so every node refuses it whatever its peers do. A clone that keeps `Last-Modified` is [assumption A1](../assumptions-a1-a4.md). `TestNodesRefuseACopyWhileTheirFormerPeersAreCutOff`.

@@ -13,7 +13,6 @@ import (
 	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/control/peer"
 	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
-	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 )
 
 const replicaID = "replica"
@@ -172,12 +171,4 @@ func TestProcessDetectsItsReplacementBeforeFormat3(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.ErrorIs(t, replaced.WatchAddresses(t.Context(), []string{replicaID})(replicaID), ErrNodeIDInUse)
-}
-
-func TestPeerAcceptsTheSuccessorOfARegisteredProcessThatSavedNoLineage(t *testing.T) {
-	a := newSharedAddress(t)
-	saved := a.startProcess(nil, true).lineage
-	a.startProcess(saved, true)
-	a.startProcess(saved, false)
-	knownbug.ExpectFailure(t, "n1873", "stop the one that was replaced", a.checkReplies(a.dialReplica()))
 }

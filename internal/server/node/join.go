@@ -101,6 +101,7 @@ func (n *node) registerNode(ctx context.Context) error {
 		err = n.membership.CheckNodeIDIsFree(ctx, stored)
 	}
 	if err == nil {
+		n.binding.saveProcessID(stored.ProcessID)
 		_, err = n.membership.Register(ctx, n.binding.restoreRecord)
 	}
 	return err

@@ -109,13 +109,6 @@ func loadStoreBinding(files vfs.FS, settings config.Config) (*storeBinding, erro
 	return binding, err
 }
 
-// continueLineage makes the process of location the successor of the last one that the data directory has recorded.
-func (b *storeBinding) continueLineage(location *peer.Location) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.lineage = location.SetPredecessor(b.saved.Lineage)
-}
-
 func (b *storeBinding) getPath() string { return filepath.Join(b.settings.DataDir, bindingFileName) }
 
 func encodeBindingState(state bindingState) ([]byte, error) {
@@ -172,8 +165,7 @@ func (b *storeBinding) restoreRecord(record *cluster.Record) {
 	record.RegistrationID = cmp.Or(record.RegistrationID, state.RegistrationID)
 }
 
-// acceptStore precedes the node's first epoch. It saves the lineage: if this registered
-// process ends before that epoch, peers must still accept its successor.
+// acceptStore precedes the node's first epoch. It saves the lineage, and the new store_url if that has changed.
 func (b *storeBinding) acceptStore(locationID peer.LocationID) {
 	state := b.getState()
 	if state.StoreURL == "" {

@@ -1,0 +1,54 @@
+# The cluster record
+
+## Problem
+
+A bucket move was a manual copy, and a drill was the same copy with other disks. Nodes told them apart from markers, peers' histories and audits. That family had 31 bugs, 18 of them in earlier fixes, and eight stayed open (s232, n2103, n2105, n1301, n2722, n2544, n1817, n2291). Each bug file says why no further check could close it: a move and a drill look the same to a node.
+
+## Design
+
+A register says whose bucket this is and whether it may be served. Commands change it. A data directory keeps the record that it last accepted.
+
+| Question | Options | Choice |
+|-|-|-|
+| How is a copy told from the original? | The URL alone misses a redirected name. `Last-Modified` alone misses native replication, which keeps it. | Both: a list of URLs, and two create-only anchors. |
+| Anchor keys | Random keys leave garbage when nodes race. | Fixed keys, so concurrent writers agree on the times. |
+| `Last-Modified` has whole seconds | A copy in the second of the activation matches. | An activation waits 1 s between the anchors and the record. The rewrite after a loss does not wait. |
+| A lost record | Refusing would turn an emptied bucket (O15) into an outage. | A node that has served it at this URL rewrites it. An empty disk waits if the bucket has upgraded nodes. |
+| Both anchors are lost | New anchors under the old record look like a copy to the other nodes. | The node first clears the record's anchors, then writes new ones, then records them. |
+| A running node finds a mismatch | Exiting destroys the manifests in its memory, which may be the last copy. | It ends its epoch, refuses its own writes to the store, and waits. It exits from a retired bucket, so that a supervisor restarts it with the new `store_url`. |
+| When does a node add its id? | Before it opens an epoch, with a second read afterwards. | After it opens the epoch: a swap of an active record is that second read. |
+| When has a node stopped, for a promotion? | A seal is not enough: replicas can write it while a paused owner still swaps a manifest and acknowledges a revocation. | The node's own stop marker, unless it is removed or has failed over. |
+| A promotion fails | Staying frozen makes an error an outage. | It swaps the source back to active. A killed one needs a rerun or `--abort`. |
+
+A node can open an epoch just after the freeze. It serves nothing there and seals it, and the command repeats its copy until the streams have not changed across one.
+
+## Costs
+
+| Guard | Cost |
+|-|-|
+| Start | 2 GETs and 2 HEADs beside the read of the stream index, and again after the epoch opens: one more round trip |
+| Running | One HEAD in 10 s, in place of the GET of the move marker, and the full check every 5 minutes |
+| Commit, route, creation, fork | None. A route no longer waits after a pause, and a failover no longer reads two records. |
+| Peer call | One header |
+
+400 new nodes that start within 2 s on an empty bucket, with 30 ms per request in simulated time:
+
+| A swap adds | PUTs | GETs | HEADs |
+|-|-|-|-|
+| The node's own id | 36,746 | 107,418 | 19,300 |
+| Every id that the node has listed | 2,450 | 7,496 | 3,270 |
+
+A restart writes nothing.
+
+## A promotion
+
+Not measured yet.
+
+## Limits
+
+- A node on an empty disk that starts in an emptied bucket before any running node has rewritten the record founds a new cluster. The running nodes then wait, and their error names the remedy.
+- The last copy lists the whole bucket, so the pause grows with the number of objects.
+
+## Lines
+
+The commit that switched the nodes over removed 1,236 lines and 1,451 of tests, and added 663 and 494. The record's package has about 300 lines, and the three commands about 730.
