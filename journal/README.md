@@ -96,6 +96,8 @@ Reviews and runs: [Review of the store, clock and start-up code](review-store.md
 - [Fork and create: serial store round trips](fork-latency.md)
 - [Forks that share their source's objects](shared-forks.md)
 - [Reading the replacement before destroying a copy](backup-evidence.md)
+- [Deleting stored objects by proof](deletion-by-proof.md)
+- [Damage to the history does not hold the position](history-scrub.md)
 - [Verify on a saturated machine](verify-queueing.md)
 - [What other tools' failures mean for this design](other-tools-failures.md)
 

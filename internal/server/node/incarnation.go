@@ -82,11 +82,7 @@ func (n *node) startIncarnation(ctx context.Context) (*incarnation, error) {
 		current.cancel(err)
 	}
 	current.services.Go(func() { current.cancel(current.backups.Run(current.lifetime)) })
-	current.services.Go(func() {
-		for range task.Repeat(current.lifetime, "binding save", bindingSaveInterval) {
-			n.saveStoreBinding(writer)
-		}
-	})
+	current.services.Go(func() { n.saveBindingPeriodically(current.lifetime, writer) })
 	current.services.Go(current.cancelWithLeader)
 	current.tenants = tenant.Start(current.lifetime, n.newTenantOptions(current), n.binding.tenants.Load())
 	n.binding.tenants.Store(current.tenants)
@@ -218,4 +214,10 @@ func (n *node) shutDown(ctx context.Context, current *incarnation) error {
 	n.saveSealedBinding(ctx, current.writer)
 	slog.Info("node has published its log and stopped")
 	return nil
+}
+
+func (n *node) saveBindingPeriodically(ctx context.Context, writer *stream.Writer) {
+	for range task.Repeat(ctx, "binding save", bindingSaveInterval) {
+		n.saveStoreBinding(writer)
+	}
 }
