@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -52,6 +53,18 @@ func TestTenantLifecycle(t *testing.T) {
 	generation := runJSON[adminapi.TenantStatus](s, "tenant", "snapshot", "shop").Generation
 	assert.Contains(t, s.run("tenant", "chain", "shop"), "Generation "+generation)
 	assert.Contains(t, s.run("verify", "shop"), "No damage")
+	assert.Contains(t, s.run("verify", "shop", "--from-txid", "1", "--to-txid", "1"), "No damage")
+	for expected, flags := range map[string][]string{
+		"expected at most to_txid 1":      {"--from-txid", "2", "--to-txid", "1"},
+		"expected a non-negative integer": {"--to-txid", ""},
+		"is not an intact copy":           {"--manifest", "commands_test.go"},
+	} {
+		if flags[0] == "--manifest" {
+			flags[1], _ = filepath.Abs(flags[1])
+		}
+		_, stderr := s.runWithExitCode(2, append([]string{"verify", "shop"}, flags...)...)
+		assert.Contains(t, stderr, expected)
+	}
 	assert.Contains(t, s.run("tenant", "status", "shop"), "txid 0 to 2")
 	assert.Contains(t, s.run("__complete", "tenant", "status", ""), "shop\n")
 
