@@ -29,12 +29,19 @@ Binding a transaction to one TCP connection would tell these two apart, but a pr
 
 If the `ROLLBACK` goes to a third node that is down, no node sees it, and the healthy run has that node down too.
 
-In two cases a third node does see something, so only the owner's view is the same:
+The first version of this entry named two cases in which only the owner's view was the same. The review below settles them.
 
-- It is cut off from the owner, and the body is truncated or too large, so it can neither report the failure nor mark the baton. To exclude that, the owner would have to abort every transaction while any node is unreachable.
-- It refuses another token before the baton has arrived. The healthy run has a stranger's request there, which must not end transactions.
+## Independent review
 
-In each, the client got an HTTP error or no response, and used the baton again. The Hrana specification forbids that.
+**Verdict: the pair stands. One variant was refuted, and is now detected.**
+
+| A third node that cannot reach the owner gets | Verdict |
+|-|-|
+| A body that is too large, or one above 16 KiB with a refused token | Refuted. The node had read the signed baton, and its response precedes the client's next request, but it marked the baton only after reading the whole body. Now it marks every signed baton that it has read. The unread requests get no result; against a mock server the Rust driver reported that and took the new baton. `TestPartlyReadBodyMarksItsBatonIfTheOwnerIsUnreachable` failed before. |
+| A truncated body, or a response that the client does not read | Stands. The client gives up without a response, so nothing orders its next request after what the node sees. Delay those bytes until step 3 is answered, and the run is the pair above. |
+| Another token, before the baton has arrived | Stands, for every node: in the healthy run a stranger sends the same bytes, and must not end transactions. |
+
+In the last two, the client got an HTTP error or no response, and used the baton again. The Hrana specification forbids that.
 
 ## Who breaks it
 

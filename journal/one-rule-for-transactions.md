@@ -24,6 +24,8 @@ A stream that ends, by `transaction_timeout`, a move or a discarded connection, 
 
 Two mistakes of the first version were found by reading it again, and have tests: a `ROLLBACK` with a surplus argument dropped a WebSocket's mark, and `get_autocommit` beside an end that the session itself refused reported a transaction that was then rolled back.
 
+A tester found a third with `@libsql/sqlite3` over HTTP, which queues statements without reading results. After a refused `COMMIT`, the refusal of the next `BEGIN` had status 200, so the driver went on, and one `INSERT` committed alone: 46 of 144 transactions at `tenant_request_rate: 25`, against none of 221 on 0.4. That refusal is an HTTP error again, like any outside a transaction: none of 207. Over a WebSocket the same program commits half transactions on both releases, because it sends them after it has read the failure of their `BEGIN`.
+
 ## Beside release 0.4
 
 The two marks are values that 0.4 reads as "unread, needs a rollback" and "refused `ROLLBACK`". Every mark of 0.4 aborts. A failure report keeps the fields that 0.4 needs, as constants. An owner of 0.4 takes a marked WebSocket message for one of a lost stream, so those statements get `STREAM_EXPIRED` until the end.

@@ -45,7 +45,7 @@ func (h *Handler) answerRefusedBody(c *call, err error) (isAnswered bool) {
 			failed.Sender = sender
 			h.sqlServer.Failures.Record(failed)
 		}
-		isAnswered = isTemporary && c.getContext().Err() == nil && body.WriteMarkedRefusal(&c.writer, err)
+		isAnswered = isTemporary && body.IsScanned() && c.getContext().Err() == nil && body.WriteMarkedRefusal(&c.writer, err)
 		if mayAbort && !isAnswered && !c.fromPeer && !c.hasReachedSQLServer {
 			if !isSigned {
 				h.reportFailure(c, failed, err)

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"encoding/base64"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -86,6 +87,37 @@ func TestRefusedTokenMarksASignedBatonIfTheOwnerIsUnreachable(t *testing.T) {
 	require.Equal(t, failure.Unauthorized, stream.readResponse(response.StatusCode, content))
 	require.Empty(t, stream.executeSQL(laterInsert))
 	require.Equal(t, "later", nodes[0].readCommittedValues())
+}
+
+func TestPartlyReadBodyMarksItsBatonIfTheOwnerIsUnreachable(t *testing.T) {
+	for token, expectedCode := range map[string]failure.Code{adminToken: failure.TooLarge, "invalid": failure.Unauthorized} {
+		nodes, stream := openSpreadTransaction(t)
+		nodes[2].handler.backend = noRouteBackend{nodes[2].handler.backend}
+		rollback := "ROLLBACK -- " + strings.Repeat("x", 2*maxInspectedBodyBytes)
+		_, content := nodes[2].sendRequest(token, "POST /db/shop/v3/pipeline", fmt.Sprintf(pipelineFormat, stream.baton, rollback))
+		require.Contains(t, content, expectedCode)
+		// The unread requests have no result. The Rust driver reports that, and takes the baton.
+		require.NoError(t, json.Unmarshal([]byte(content), &struct{ Baton *string }{&stream.baton}))
+		stream.requireAborted()
+	}
+}
+
+// A driver sends its queued statements after status 200, and they would commit without the rest of their transaction.
+func TestRefusedBeginAfterARefusedEndIsAnHTTPError(t *testing.T) {
+	for _, end := range []string{"COMMIT", "ROLLBACK"} {
+		node, stream := openTestTransaction(t, "max_tenant_requests=1")
+		stream.refuseSQL(end)
+		requests := node.handler.limits.sqlRequests
+		requests.waitUntilUsed(t, 0)
+		slot, err := requests.reserve(scope{name: "shop"}, 1)
+		require.NoError(t, err)
+		node.requirePipelineStatus(http.StatusOK, adminToken, fmt.Sprintf(pipelineFormat, stream.baton, "ROLLBACK"))
+		node.requirePipelineStatus(http.StatusTooManyRequests, adminToken, fmt.Sprintf(pipelineFormat, stream.baton, "BEGIN"))
+		slot.release()
+		require.Empty(t, stream.executeSQL(laterInsert))
+		requests.waitUntilUsed(t, 0)
+		require.Equal(t, "later", node.readCommittedValues())
+	}
 }
 
 func TestWriteSurvivesARollbackThatIsSlightlyTooLarge(t *testing.T) {

@@ -67,13 +67,17 @@ func (b FailedBody) GetFailure(delivery Delivery) Failure {
 	return NewFailure(FailureKey{Client: delivery.Client})
 }
 
+// IsScanned reports whether b is whole, well-formed and continues a transaction. Otherwise its client may read no response.
+func (b FailedBody) IsScanned() bool { return b.isScanned }
+
 // WriteMarkedRefusal answers b, which failed with refusal, if it continues a transaction.
 // Only a response with results can give the client a marked baton.
 func (b FailedBody) WriteMarkedRefusal(writer http.ResponseWriter, refusal error) (isWritten bool) {
-	if !b.isScanned {
+	baton, previous := cutRefusalMark(b.baton)
+	// After markEnded, b may have a BEGIN. Only an HTTP error stops a driver from sending the statements that it has queued behind that.
+	if !b.hasBaton || !b.isInTransaction() || previous == markEnded && b.end == nil {
 		return false
 	}
-	baton, previous := cutRefusalMark(b.baton)
 	output := newEncoder(0, b.format.IsCursor, nil, 0)
 	defer output.release()
 	wire := output.selectEncoding(b.format.Encoding)

@@ -59,7 +59,10 @@ func (s *httpStream) refuseRequest(request string) { s.refusePipeline(buildReque
 func (s *httpStream) refusePipeline(requests ...string) pipelineResponse {
 	s.t.Helper()
 	recorder, body := httptest.NewRecorder(), fmt.Sprintf(`{"baton":%q,"requests":[%s]}`, s.baton, strings.Join(requests, ","))
-	require.True(s.t, ReadFailedBody(strings.NewReader(body), Format{}).WriteMarkedRefusal(recorder, failure.Errorf(failure.RateLimited, "refused")))
+	if !ReadFailedBody(strings.NewReader(body), Format{}).WriteMarkedRefusal(recorder, failure.Errorf(failure.RateLimited, "refused")) {
+		require.True(s.t, strings.HasSuffix(s.baton, string(markEnded)), "a refusal in a transaction has no marked baton")
+		return pipelineResponse{}
+	}
 	response := s.readResponse(recorder)
 	require.Len(s.t, response.Results, len(requests))
 	require.Equal(s.t, codeRateLimited, response.getFirstCode())
