@@ -19,7 +19,7 @@ func IgnoreLoss(value Value, err error) (Value, error) {
 // Overwrite replaces stored, a result of IgnoreLoss, with data at a revision above minRevision. Errors are as for Swap.
 func Overwrite(ctx context.Context, store objectstore.Store, key string, stored Value, minRevision uint64, data []byte) (Value, error) {
 	if stored.Revision == 0 {
-		return Recreate(ctx, store, key, Value{Revision: minRevision}, data)
+		return Recreate(ctx, store, key, Value{id: changeID{revision: minRevision}}, data)
 	}
 	return Supersede(ctx, store, key, stored, Value{Revision: minRevision, Data: data})
 }
