@@ -26,6 +26,7 @@ import (
 
 const (
 	tenantConcurrency = 128
+	maxRetryInterval  = 30 * time.Second
 	// DefaultGrace is the default of Options.Grace.
 	DefaultGrace = time.Hour
 )
@@ -104,6 +105,7 @@ type tenantStatus struct {
 	garbageDueAt time.Time
 	// outdatedSince is the start of the first pass that has noticed a change and not mirrored it, or zero.
 	outdatedSince time.Time
+	attemptedAt   time.Time
 	isRunning     bool
 }
 
@@ -172,6 +174,7 @@ func (m *Mirror) syncTenant(ctx context.Context, id chain.TenantID) error {
 	status := m.statuses[id]
 	report.Name = cmp.Or(report.Name, status.Name)
 	status.TenantReport, status.garbageDueAt, status.isRunning = report, attempt.findGarbageDueTime(), false
+	status.attemptedAt = time.Now()
 	if m.updateCount += attempt.swapCount; report.State == StateCurrent {
 		status.outdatedSince = time.Time{}
 	}
@@ -210,12 +213,21 @@ func (m *Mirror) listDueTenants(ctx context.Context, isFull bool) ([]chain.Tenan
 	m.listedAt, m.closures = startTime, map[chain.StreamID]func() (stream.Closure, error){}
 	m.mutex.Unlock()
 	return m.selectTenants(func(status *tenantStatus) bool {
-		isOutdated := status.State != StateCurrent || status.witnessETag != etags[status.ID]
-		if status.witnessETag = etags[status.ID]; isOutdated && status.outdatedSince.IsZero() {
-			status.outdatedSince = startTime
-		}
-		return isFull || isOutdated || !status.garbageDueAt.IsZero() && status.garbageDueAt.Before(startTime)
+		return status.noteWitness(etags[status.ID], startTime) || isFull
 	}), nil
+}
+
+// noteWitness records the etag that was listed at listedAt, and reports whether an attempt is due.
+func (s *tenantStatus) noteWitness(etag string, listedAt time.Time) (isDue bool) {
+	isChanged := s.witnessETag != etag
+	if s.witnessETag = etag; !isChanged && s.State == StateCurrent {
+		return !s.garbageDueAt.IsZero() && s.garbageDueAt.Before(listedAt)
+	}
+	if s.outdatedSince.IsZero() {
+		s.outdatedSince = listedAt
+	}
+	// A fork waits minutes for the compaction of its point, so its attempts become rarer.
+	return isChanged || listedAt.Sub(s.attemptedAt) >= min(listedAt.Sub(s.outdatedSince)/4, maxRetryInterval)
 }
 
 // selectTenants returns the tenants without a running attempt for which isSelected, which holds the mutex, is true.

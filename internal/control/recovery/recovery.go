@@ -123,8 +123,9 @@ func readRecord(ctx context.Context, store objectstore.Store) (stored clusterrec
 		return stored, true, err
 	}
 	return stored, false, failure.Errorf(failure.Conflict,
-		"this is the %s bucket of cluster %s itself, expected a mirror or a copy; if its nodes are lost, see `bilberry node accept-loss`",
-		stored.State, stored.ClusterID)
+		"this is the %s bucket of cluster %s itself, expected a mirror or a copy; if its nodes are lost, see `bilberry node accept-loss`; "+
+			"if it is a clone that has kept each object's time, delete its objects %s*",
+		stored.State, stored.ClusterID, store.BucketKey(layout.ClusterAnchor.FormatKey()))
 }
 
 func checkHasTenants(ctx context.Context, store objectstore.Store) error {

@@ -1,0 +1,135 @@
+package mirror_test
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/server/client"
+	"bilberry.dev/bilberry/internal/store/clusterrecord"
+	"bilberry.dev/bilberry/internal/tools/devcluster"
+	"bilberry.dev/bilberry/internal/tools/devcluster/clustertest"
+	"bilberry.dev/bilberry/internal/tools/emulator"
+	"bilberry.dev/bilberry/internal/tools/emulator/emulatortest"
+)
+
+var (
+	commandPattern   = regexp.MustCompile(`(?m)^ *(bilberry .*)$`)
+	directoryPattern = regexp.MustCompile(`^bilberry dev .*--dir (\S+)`)
+)
+
+// listDocumentedCommands returns the commands under heading in docs/mirror.md.
+func listDocumentedCommands(t *testing.T, heading string) (commands []string) {
+	page, err := os.ReadFile("../../docs/mirror.md")
+	require.NoError(t, err)
+	_, section, _ := strings.Cut(string(page), "\n## "+heading+"\n")
+	section, _, _ = strings.Cut(section, "\n## ")
+	for _, match := range commandPattern.FindAllStringSubmatch(section, -1) {
+		commands = append(commands, match[1])
+	}
+	require.NotEmpty(t, commands, heading)
+	return commands
+}
+
+func TestDocumentedDrillAndRecoveryWork(t *testing.T) {
+	t.Parallel()
+	var stores [3]devcluster.StoreInfo
+	for index := range stores {
+		stores[index] = devcluster.StoreInfo{URL: emulatortest.Start(t, emulator.ProfileNone, 1).URL, Credentials: emulatortest.Credentials}
+	}
+	original, drill := stores[0], stores[2]
+	f := startFixtureWithTarget(t, devcluster.Options{NodeCount: 1, StoreURL: original.URL, StoreCredentials: original.Credentials}, stores[1])
+	f.createTenant("shop")
+	last := f.insertRows("shop", 3)
+	token, err := f.admin.CreateToken(t.Context(), "shop", adminapi.TokenRequest{Access: adminapi.AccessReadWrite})
+	require.NoError(t, err)
+	f.compactTenants("shop")
+
+	directory := t.TempDir()
+	newShellCommand := func(line string) *exec.Cmd {
+		command := exec.CommandContext(t.Context(), "sh", "-c", "exec "+line)
+		command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
+		command.Dir, command.Env = directory, slices.Concat(os.Environ(), original.ListEnvironment(), []string{
+			"PATH=" + filepath.Dir(clustertest.BuildBinary(t)), "AWS_EC2_METADATA_DISABLED=true", "BILBERRY_TOKEN_KEYS=" + tokenKey,
+			"ORIGINAL=" + original.URL, "MIRROR=" + f.target.URL, "DRILL=" + drill.URL,
+		})
+		return command
+	}
+	runSection := func(heading string) {
+		for _, line := range listDocumentedCommands(t, heading) {
+			if match := directoryPattern.FindStringSubmatch(line); match != nil {
+				f.startProcess(newShellCommand(line))
+				f.requireServedRowCount(filepath.Join(directory, match[1]), token.Token, 3)
+				continue
+			}
+			output, err := newShellCommand(line).CombinedOutput()
+			require.NoError(t, err, "%s\n%s", line, output)
+		}
+	}
+
+	address := findFreeAddress(t)
+	mirroring := newShellCommand(strings.Replace(listDocumentedCommands(t, "Keep a mirror")[0], "127.0.0.1:9400", address, 1))
+	waitForMirror := f.startProcess(mirroring)
+	f.waitUntil(func() error {
+		_, err := f.restoreFrom(f.target, "shop", selectTxid(last)...)
+		return err
+	})
+	response, err := http.Get("http://" + address + "/metrics")
+	require.NoError(t, err)
+	metrics, err := io.ReadAll(response.Body)
+	require.NoError(t, errors.Join(err, response.Body.Close()))
+	assert.Regexp(t, `(?m)^bilberry_mirror_lag_seconds \d`, string(metrics))
+	assert.Contains(t, string(metrics), `bilberry_mirror_outdated_tenants{state="failed"} 0`)
+	var listed adminapi.TenantList
+	require.NoError(t, runCommand(f.newCommand(f.target, "tenant", "list"), &listed))
+	require.Len(t, listed.Tenants, 1)
+	require.NoError(t, errors.Join(mirroring.Process.Signal(os.Interrupt), waitForMirror(), f.Nodes[0].Kill()))
+
+	originalKeys, mirroredKeys := f.listETags(f.openSource(), ""), f.listETags(f.openTarget(), "")
+	runSection("Run a drill")
+	assert.Equal(t, originalKeys, f.listETags(f.openSource(), ""))
+	assert.Equal(t, mirroredKeys, f.listETags(f.openTarget(), ""))
+
+	runSection("Recover from a lost region")
+	record, err := clusterrecord.Read(t.Context(), f.openSource())
+	require.NoError(t, err)
+	assert.Equal(t, clusterrecord.StateRetired, record.State)
+}
+
+// requireServedRowCount reads and writes the tenant shop of the dev cluster in directory.
+func (f *fixture) requireServedRowCount(directory, token string, expected int) {
+	var served *client.Client
+	f.waitUntil(func() error {
+		info, err := devcluster.ReadInfo(directory)
+		if err != nil {
+			return err
+		}
+		served = client.New(info.Nodes[0].URL, token, client.Options{})
+		result, err := served.ExecuteSQL(f.t.Context(), "shop", "SELECT 1 FROM items")
+		if err == nil && len(result.Rows) != expected {
+			return fmt.Errorf("found %d rows, expected %d", len(result.Rows), expected)
+		}
+		return err
+	})
+	f.requireSuccess(served.ExecuteSQL(f.t.Context(), "shop", insertStatement))
+}
+
+func findFreeAddress(t *testing.T) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	return listener.Addr().String()
+}
