@@ -43,7 +43,7 @@ Afterwards start nodes with empty data directories and the original's token_keys
 		ctx, stopProgressBar := startProgressBar(command)
 		var report recovery.Report
 		if *isDryRun {
-			report, err = recovery.Preview(ctx, store)
+			report, err = recovery.Preview(ctx, store, storeURL)
 		} else {
 			report, err = recovery.Recover(ctx, store, storeURL)
 		}

@@ -146,7 +146,7 @@ func TestRecoveryThatIsKilledAtAnyWriteGivesTheSameResultWhenRepeated(t *testing
 	for _, image := range []bucketImage{readImage(t, f.openTarget()), readImage(t, f.openSource())} {
 		runAtEachWrite(t, func(t *testing.T, writeNumber int64) bool {
 			store := image.load(t)
-			expected, err := recovery.Preview(t.Context(), store)
+			expected, err := recovery.Preview(t.Context(), store, memoryStoreURL)
 			require.NoError(t, err)
 			require.Len(t, expected.Tenants, 4)
 			require.Equal(t, image, readImage(t, store))

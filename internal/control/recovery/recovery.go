@@ -51,8 +51,8 @@ func getRecoveryStream(record clusterrecord.Record) chain.StreamID {
 }
 
 // Preview returns what Recover would report, and needs only read access.
-func Preview(ctx context.Context, store objectstore.Store) (Report, error) {
-	stored, isFinished, err := readRecord(ctx, store)
+func Preview(ctx context.Context, store objectstore.Store, storeURL string) (Report, error) {
+	stored, isFinished, err := readRecord(ctx, store, storeURL)
 	if err != nil || isFinished {
 		return reportFinished(ctx, store, stored.Record, err)
 	}
@@ -69,7 +69,7 @@ func Preview(ctx context.Context, store objectstore.Store) (Report, error) {
 
 // Recover makes the bucket at storeURL a new, active cluster. It refuses the bucket that a cluster has activated.
 func Recover(ctx context.Context, store objectstore.Store, storeURL string) (Report, error) {
-	stored, isFinished, err := readRecord(ctx, store)
+	stored, isFinished, err := readRecord(ctx, store, storeURL)
 	if err != nil || isFinished {
 		return reportFinished(ctx, store, stored.Record, err)
 	}
@@ -106,7 +106,7 @@ func Recover(ctx context.Context, store objectstore.Store, storeURL string) (Rep
 }
 
 // readRecord returns the zero record for a copy that has none. isFinished is set if a recovery has activated the bucket.
-func readRecord(ctx context.Context, store objectstore.Store) (stored clusterrecord.Stored, isFinished bool, err error) {
+func readRecord(ctx context.Context, store objectstore.Store, storeURL string) (stored clusterrecord.Stored, isFinished bool, err error) {
 	if stored, err = clusterrecord.Read(ctx, store); clusterrecord.IsLost(err) {
 		return stored, false, checkHasTenants(ctx, store)
 	} else if err != nil {
@@ -119,12 +119,12 @@ func readRecord(ctx context.Context, store objectstore.Store) (stored clusterrec
 	if err != nil || !anchors.Matches(stored.Anchors) {
 		return stored, false, err
 	}
-	if _, err := stream.ReadIndex(ctx, store, getRecoveryStream(stored.Record)); !stream.IsIndexLost(err) {
+	if _, err := stream.ReadIndex(ctx, store, getRecoveryStream(stored.Record)); !stream.IsIndexLost(err) && stored.HasURL(storeURL) {
 		return stored, true, err
 	}
 	return stored, false, failure.Errorf(failure.Conflict,
 		"this is the %s bucket of cluster %s itself, expected a mirror or a copy; if its nodes are lost, see `bilberry node accept-loss`; "+
-			"if it is a clone that has kept each object's time, delete its objects %s*",
+			"if it is a replica that has kept each object's time, delete its objects %s*",
 		stored.State, stored.ClusterID, store.BucketKey(layout.ClusterAnchor.FormatKey()))
 }
 
