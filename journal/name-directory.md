@@ -26,6 +26,7 @@ Package `control/directory`. All of it is in memory, so it adds no stored format
 | Separate shards for a new name and its id | Three more calls, so 11 in all. |
 | Gossip of whole node records | Not built. A gossiped record lacks `Removed`, which others write. A probe of the gossiped address returns the record anyway. |
 | Gossip only with random known nodes | Failed. With each node knowing one other, 40 and 100 nodes were still in separate groups after 30 s. Each round now also calls a node that gossip has not shown. |
+| Following an entry that names the asking node | Failed. The source of a move then tried to load the tenant again, which added 3 or 4 store round trips in 12 of 25 runs. |
 | The directory alone, with placement unchanged | After a zone's loss, placement still probed the lost machines and read their records: a median of 19 calls and 40 reads in the window of a creation, periodic requests included. Placement now tries absent nodes last. |
 
 ## Numbers

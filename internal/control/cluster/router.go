@@ -136,7 +136,8 @@ func (r *Router) waitForOwner(ctx context.Context, name string, refresh bool) (L
 func (r *Router) findRegisteredOwner(ctx context.Context, name string) (_ Location, found bool) {
 	m := r.membership
 	entries := m.Directory.FindFirst(ctx, name)
-	if len(entries) == 0 {
+	// A node finds its own tenants without a route, so an entry that names it is usually from before a move.
+	if len(entries) == 0 || entries[0].Owner == m.nodeID {
 		return Location{}, false
 	}
 	owner := entries[0].Owner
