@@ -54,4 +54,4 @@ A first version recorded former holders beside the bindings, and lost one when t
 
 The disaster test also passed once from MinIO to SeaweedFS, and the live copy once with e1eab94 as the original. Nine planted bugs, one for each guard that has a test of its own, all failed their tests.
 
-The design added about 3,300 lines without tests, and removed about 80.
+The design added about 3,400 lines without tests. It removed only the key table of `inspect` and `RepairCopiedName`; [the cluster record](cluster-record.md) has the deletion that it allows.

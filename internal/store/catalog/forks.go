@@ -23,7 +23,7 @@ import (
 // entryHedgeDelay keeps a slow write of an entry within the two writes of the manifest, beside which it runs.
 const entryHedgeDelay = 150 * time.Millisecond
 
-func formatForkPrefix(source chain.TenantID) string { return "forks/" + source.String() + "/" }
+func formatForkPrefix(source chain.TenantID) string { return layout.ForkEntry.FormatKey(source) }
 
 // ForkEntry identifies a fork among those of Source.
 type ForkEntry struct {

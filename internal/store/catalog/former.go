@@ -13,6 +13,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/layout"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
@@ -27,7 +28,7 @@ const (
 	RefusedCreationRetention = time.Minute
 )
 
-func formatFormerPrefix(name string) string { return namePrefix + name + "/former-" }
+func formatFormerPrefix(name string) string { return layout.FormerName.FormatKey(name) }
 
 func recordFormerTenant(ctx context.Context, store objectstore.Store, name string, id chain.TenantID) error {
 	return putFormerObject(ctx, store, name, id, "")

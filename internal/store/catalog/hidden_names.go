@@ -11,13 +11,14 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/layout"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
 // An earlier release accepted names with reservedSuffixes, whose keys a store omits from its listings.
 // Each such tenant therefore has an entry whose key does not end in the name.
 
-const reservedNamePrefix = "reserved-names/"
+var reservedNamePrefix = layout.ReservedName.FormatKey()
 
 func formatReservedNameKey(name string, id chain.TenantID) string {
 	return reservedNamePrefix + name + "." + id.String()

@@ -9,6 +9,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/layout"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/register"
 )
@@ -19,7 +20,7 @@ import (
 // GetOwnershipMarkerKey returns the key of the marker of ownershipEpoch. It sorts before the
 // tenant's objects, so a copy of a live bucket in key order has no marker that is later than its manifest.
 func GetOwnershipMarkerKey(id chain.TenantID, ownershipEpoch uint64) string {
-	return fmt.Sprintf("ownerships/%s/%010d", id, ownershipEpoch)
+	return layout.OwnershipMarker.FormatKey(id, fmt.Sprintf("%010d", ownershipEpoch))
 }
 
 // storeOwnershipMarker precedes the write of the witness of committed.

@@ -8,9 +8,10 @@ import (
 	"fmt"
 
 	"bilberry.dev/bilberry/internal/store/deletion"
+	"bilberry.dev/bilberry/internal/store/layout"
 )
 
-const probePrefix = "probes/"
+var probePrefix = layout.Probe.FormatKey()
 
 // ErrUnsupportedStore reports a store that lacks a feature on which correctness depends.
 var ErrUnsupportedStore = errors.New("unsupported object store")
