@@ -334,10 +334,14 @@ func TestEvictionRetiresRolledBackFilesThatTheBackupLacks(t *testing.T) {
 		for _, path := range paths {
 			require.NoError(f.t, f.owner.Disk.RestoreFile(image, path))
 		}
+		f.refuseUploads("/snapshots/") // The retired files would end the loss, which needs no disk space.
 		bringBack()
 		f.owner.Disk.SetCapacity(f.owner.Disk.UsedBytes() + 1<<20)
 		f.requireRetiredTxid(f.owner, 4)
 		require.Empty(f.t, f.listDatabaseFiles(f.owner, "tenants"))
+
+		f.refuseUploads()
+		f.requireRecoveredTxids(4)
 	})
 }
 

@@ -312,6 +312,9 @@ func (s *Snapshotter) supersedeGeneration(
 	ctx context.Context, generationID string, marks []manifest.Damage,
 ) (string, error) {
 	reason := manifest.ReasonSnapshot
+	if superseded := s.Committer.Manifest().FindGeneration(generationID); superseded != nil && superseded.Reason == manifest.ReasonRepair {
+		reason = superseded.Reason
+	}
 	if len(marks) > 0 || s.Committer.Manifest().Protection() != manifest.Protected {
 		reason = manifest.ReasonRepair
 		resume := s.Position.Pause() // The position must not pass the hold while that is being committed.

@@ -326,8 +326,11 @@ func (v *Verifier) resolveFindings(
 	hasHealedRecord := len(all) > 0
 	maps.Copy(all, found.Findings)
 	// What a former owner finds missing, its successor may have collected.
-	if len(found.Findings) > 0 && failure.CodeOf(v.Committer.Reload(ctx)) == failure.NotOwner {
-		return v.Committer.NewNotOwnerError()
+	if len(found.Findings) > 0 {
+		_ = v.Committer.Reload(ctx) // It also fails if the check of the history has already noticed the successor.
+		if err := v.checkOwnership(ctx); err != nil {
+			return err
+		}
 	}
 	older := found.ExtractHistory(v.Committer.Manifest())
 	if err := v.Tracker.recordHistoryDamage(ctx, older, v.selectUnreported(ctx, older)); err != nil {
