@@ -41,7 +41,8 @@ func TestResponseThatIsNoListingIsNotAnEmptyListing(t *testing.T) {
 					return response, nil
 				}, func(*http.Request, *http.Response) bool { return true }))
 				var listErr error
-				for _, listErr = range client.List(t.Context(), "", "") {
+				for _, err := range client.List(t.Context(), "", "") {
+					listErr = err
 				}
 				require.ErrorContains(t, listErr, "is no listing")
 				require.Equal(t, failure.Unavailable, failure.CodeOf(listErr))
