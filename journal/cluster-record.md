@@ -42,7 +42,9 @@ A restart writes nothing.
 
 ## A promotion
 
-Not measured yet.
+One run of `TestRunbookMovesACluster` with `-moved-tenants 2000`: three nodes and two emulators with S3's latency, on a 32-core machine at a load of about 30. Every tenant had uncompacted commits. The source was frozen for 20.9 s, and all 2,000 tenants had a new commit on the target 25.0 s after the last acknowledged write, the restart included. Up to 10 s of the freeze pass before the first node polls the record, and it serves meanwhile.
+
+The simulation runs promotions up to their commit point, compares the copy with the source 3 s later, and aborts. It also deletes the record. Without the wait for the nodes, 10 of 12 seeds failed. With it, 4 of 150 still did: `register.Overwrite` wrote revision 2 to an absent register, so the target preferred a witness that was one change behind. The tests with real processes had passed, because their witnesses were current. After that fix, 200 seeds with 220 checked promotions passed. No simulated node runs on the target.
 
 ## Limits
 

@@ -307,13 +307,6 @@ func (n *testNode) requireRowCount(expected int) {
 	require.Len(t, result.Rows, expected)
 }
 
-// cloneDisk returns a copy of the data directory of a stopped node.
-func (n *testNode) cloneDisk() string {
-	directory := n.network.t.TempDir()
-	require.NoError(n.network.t, os.CopyFS(directory, os.DirFS(n.settings.DataDir)))
-	return directory
-}
-
 // readDisk returns the content of each file in the data directory.
 func (n *testNode) readDisk() map[string][]byte {
 	files := map[string][]byte{}

@@ -26,7 +26,7 @@ func ListRequiredCounts() []string {
 	names := []string{
 		"files_compared", "recoveries", "fault.triggered", "databases_checked",
 		"sparse.write", "sparse.read", "sparse.crash", "standby.promoted", "layer.merged",
-		"shared.held", "shared.released", "log.relocated", "claim.damaged_backup",
+		"shared.held", "shared.released", "log.relocated", "claim.damaged_backup", "promotion.checked",
 	}
 	for _, kind := range []history.Kind{
 		history.Write, history.Read, history.Create, history.Import, history.Export, history.Download, history.Resolve,

@@ -82,6 +82,8 @@ func listFaults() []fault {
 		{"store_clock_step", 0.06, actor.stepStoreClock},
 		{"suspension", 0.08, actor.suspendMachines},
 		{"other_settings", 0.1, actor.changeSettings},
+		{"promotion", 0.1, actor.rehearsePromotion},
+		{"lose_cluster_record", 0.06, actor.loseClusterRecord},
 	}
 }
 
