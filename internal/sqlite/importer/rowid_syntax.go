@@ -50,12 +50,16 @@ func isContentless(definition string) bool {
 	return false
 }
 
-// namesRowID reports whether definition has a token that may mean a rowid.
-func namesRowID(definition string) bool {
+// namesRowIDOf reports whether definition has a token that may mean a rowid of one of tables, whose names are in lower case.
+// A view has no rowid, so a definition reaches that of a table only by naming the table, or through last_insert_rowid.
+func namesRowIDOf(definition string, tables map[string]bool) bool {
+	var namesRowID, namesTable bool
 	for token := range sqlscript.ScanTokens(definition) {
-		if name := token.Name(); name == "last_insert_rowid" || slices.Contains(rowIDNames, name) {
+		name := token.Name()
+		if name == "last_insert_rowid" {
 			return true
 		}
+		namesRowID, namesTable = namesRowID || slices.Contains(rowIDNames, name), namesTable || tables[name]
 	}
-	return false
+	return namesRowID && namesTable
 }

@@ -38,18 +38,20 @@ func checkNewRowIDs(c *connection, numbered map[rowIDColumn]bool, options Option
 		return err
 	}
 	tableNames := strings.Join(slices.Sorted(maps.Keys(renumbered)), ", ")
+	addNote := func(object schemaObject) {
+		report.Differences = append(report.Differences, newNote("new_rowids",
+			"the dump gives new rowids to the rows of %.200q; if %s refers to those, %s", tableNames, object, rowIDRemedy))
+	}
+	affectedTables := map[string]bool{} // also the virtual tables whose rowids may be those of a renumbered table
 	for _, object := range objects {
-		isVirtual := strings.HasPrefix(strings.ToUpper(object.sql), "CREATE VIRTUAL")
+		name := strings.ToLower(object.name)
+		_, isAffected := renumbered[name]
 		switch {
-		case object.hasStatements() && namesRowID(object.sql):
-			err = options.refuseUnlessAllowed(adminapi.AllowNewRowIDs,
-				"%s names a rowid, and the dump gives new rowids to the rows of %.200q; %s", object, tableNames, rowIDRemedy)
-			fallthrough
-		case isVirtual && isContentless(object.sql):
-			report.Differences = append(report.Differences, newNote("new_rowids",
-				"the dump gives new rowids to the rows of %.200q; if %s refers to those, %s", tableNames, object, rowIDRemedy))
-		case isVirtual:
-			var isAffected bool
+		case !strings.HasPrefix(strings.ToUpper(object.sql), "CREATE VIRTUAL"):
+		case isContentless(object.sql):
+			isAffected = true
+			addNote(object)
+		default:
 			if isAffected, err = renumbered.isRowIDReadByScan(c, object.name); err == nil && isAffected {
 				err = rebuildIfStale(c, object.name, report)
 			}
@@ -57,6 +59,18 @@ func checkNewRowIDs(c *connection, numbered map[rowIDColumn]bool, options Option
 		if err != nil {
 			return err
 		}
+		affectedTables[name] = affectedTables[name] || isAffected
+	}
+	for _, object := range objects {
+		if !object.hasStatements() || !namesRowIDOf(object.sql, affectedTables) {
+			continue
+		}
+		err := options.refuseUnlessAllowed(adminapi.AllowNewRowIDs,
+			"%s names a rowid, and the dump gives new rowids to the rows of %.200q; %s", object, tableNames, rowIDRemedy)
+		if err != nil {
+			return err
+		}
+		addNote(object)
 	}
 	return nil
 }

@@ -51,10 +51,11 @@ func TestRenumberingDumpIsRefusedIfAViewOrTriggerNamesARowID(t *testing.T) {
 	for definition, isRefused := range map[string]bool{
 		trigger + "WHEN EXISTS (SELECT 1 FROM accounts WHERE rowid = new.account) BEGIN SELECT 1; END": true,
 		trigger + "BEGIN SELECT RAISE(IGNORE) FROM accounts WHERE OID = new.account; END":              true,
-		trigger + "BEGIN UPDATE history SET account = new /* key */ . [_rowid_]; END":                  true,
+		"TRIGGER audit INSERT ON accounts BEGIN SELECT new /* key */ . [_rowid_]; END":                 true,
+		trigger + "BEGIN UPDATE history SET account = new.rowid; END":                                  false,
 		trigger + "BEGIN UPDATE history SET account = last_insert_rowid(); END":                        true,
 		`VIEW owners AS SELECT owner FROM history JOIN accounts a ON a."rowid" = account`:              true,
-		trigger + "BEGIN UPDATE history SET account = 'new.rowid' /* rowid */; END":                    false,
+		trigger + "BEGIN UPDATE history SET account = 'new.rowid' /* rowid */ FROM accounts; END":      false,
 		"VIEW owners AS SELECT owner AS rowid_owner FROM accounts":                                     false,
 	} {
 		schema := "CREATE TABLE accounts (owner); CREATE TABLE history (account); CREATE " + definition + ";"
@@ -79,5 +80,33 @@ func TestDumpThatStatesItsRowIDsIsAccepted(t *testing.T) {
 		require.NoError(t, err, insert)
 		_, session := openTenant(t, path)
 		require.Equal(t, "5", queryText(t, session, "SELECT rowid FROM accounts"), insert)
+	}
+}
+
+func TestRowIDOfATableThatKeepsItsRowIDsIsAccepted(t *testing.T) {
+	const script = `CREATE TABLE posts (id INTEGER PRIMARY KEY, body); CREATE TABLE "Versions" (version TEXT PRIMARY KEY);
+		CREATE VIRTUAL TABLE search USING fts5(body, content=posts, content_rowid=id);
+		CREATE TRIGGER index_post AFTER INSERT ON posts BEGIN INSERT INTO search (rowid, body) VALUES (new.id, new.body); END;
+		INSERT INTO posts VALUES (5, 'apple'); INSERT INTO versions VALUES ('1');
+		CREATE VIRTUAL TABLE version_search USING fts5(version, content=versions);
+		CREATE VIRTUAL TABLE contentless USING fts5(version, content='');`
+	const trigger = "CREATE TRIGGER audit AFTER UPDATE ON posts BEGIN UPDATE posts SET body = "
+	for definition, isRefused := range map[string]bool{
+		"": false,
+		"CREATE VIEW matches AS SELECT rowid FROM search('apple');":      false,
+		"CREATE VIEW numbers AS SELECT oid FROM main.'VERSIONS';":        true,
+		"CREATE VIEW numbers AS SELECT rowid FROM version_search('1');":  true,
+		"CREATE VIEW numbers AS SELECT rowid FROM contentless('1');":     true,
+		trigger + "(SELECT max(rowid) FROM [versions]); END;":            true,
+		trigger + "last_insert_rowid(); END;":                            true,
+		"CREATE TRIGGER t DELETE ON versions BEGIN SELECT old.oid; END;": true,
+		"CREATE TRIGGER t DELETE ON versions BEGIN SELECT 1; END;":       false,
+	} {
+		_, _, err := prepareInput(t, adminapi.FormatDump, makeStockDump(t, script+definition))
+		if isRefused {
+			require.ErrorContains(t, err, "--allow new_rowids", definition)
+		} else {
+			require.NoError(t, err, definition)
+		}
 	}
 }

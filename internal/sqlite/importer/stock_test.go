@@ -70,7 +70,9 @@ func TestGeneratedInputsWorkAsInStockSQLite(t *testing.T) {
 					strings.TrimPrefix(string(input), "\ufeff")))
 			}
 			path, options := writeFile(t, input), testOptions
-			options.Overrides = []adminapi.ImportOverride{adminapi.AllowNewRowIDs} // for the triggers of an FTS5 index
+			if bytes.Contains(input, []byte("INSERT INTO notes VALUES")) { // The trigger of its FTS5 index names its omitted rowids.
+				options.Overrides = []adminapi.ImportOverride{adminapi.AllowNewRowIDs}
+			}
 			report, err := importer.PrepareDatabase(t.Context(), path, format, options)
 			require.NoError(t, err)
 			fixture, session := openTenant(t, path)
