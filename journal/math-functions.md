@@ -34,7 +34,9 @@ A state without the marker keeps the old functions if a table or index calls one
 
 After a client's next commit, a background transaction reindexes those tables and sets the marker. Starting it at load would change a fork that is only read. It has one `query_timeout` and one attempt for each opening of the database; a plain `REINDEX` does the same with any timeout. An import checks its indexes with the new functions, rebuilds those that disagree, and sets the marker. A dump has no marker and needs none.
 
-A three-node cluster went from 0.4 to mixed, back, and to this release. The index found 3,000 of 3,000 rows at each step, in a fork, at a past point and after an in-place restore. With FMA off, the migrated and a new tenant found all, and the unmigrated past point 2,736. That remains as k3: nothing records which processor built such an index.
+A three-node cluster went from 0.4 to mixed, back, and to this release. The index found 3,000 of 3,000 rows at each step, in a fork, at a past point and after an in-place restore. With FMA off, the migrated and a new tenant found all, and the unmigrated past point 2,736. That remains as k3: nothing records which processor built such an index. A tester found no simple remedy: a refusal needs a check of the whole index at each opening, and SQLite has no switch that keeps queries off an index. The slowest arguments that were tried took 79 µs a call, and a statement of them ended at its `query_timeout`.
+
+The migration changes no row. After it, 179 of 501 `STORED` values of `pow(x, 1.5)` equalled the new result, and rows under `CHECK (y = pow(x, 1.5))` failed that check.
 
 **Cost.** A connection scans `sqlite_schema` once for each schema that it loads. Without tests, 1,064 lines were added and 21 removed.
 

@@ -5,6 +5,7 @@ Usage: generate.py SAMPLE_COUNT [SEED]. reference.txt is the output for 8 sample
 import math
 import random
 import sys
+from collections.abc import Callable
 from fractions import Fraction
 
 import mpmath
@@ -21,7 +22,7 @@ EDGE_PAIRS = [(9.0, 1.5), (27.0, 1 / 3), (10.0, 23.0), (262143.0, 3.0), (262141.
               (3 * 5e-324, 2.0), (-5e-324, -1e300), (1e300, 1e-300), (1 + 2.0**-52, 2.0**61), (10.0, 1000.0), (5e-324, 0.99), (-1.0, 1e300)]
 
 
-def draw_arguments():
+def draw_arguments() -> list[float]:
     """Returns one argument of each kind."""
     sign = random.choice((-1, 1))
     return [random.uniform(-1, 1), random.uniform(0, 50), random.uniform(-746, 711), float(random.randrange(-30, 300)),
@@ -29,7 +30,7 @@ def draw_arguments():
             sign * (1 + random.uniform(-1, 1) * 2 ** random.uniform(-53, 0)), int(2 ** random.uniform(0, 48)) * math.pi / 2]
 
 
-def round_to_float(value):
+def round_to_float(value: mpmath.mpf) -> float:
     if abs(value) > mpmath.mpf(2) ** 1100 or abs(value) < mpmath.mpf(2) ** -1100:
         return float(value)
     with mpmath.workprec(2500):  # It makes an exact midpoint exact.
@@ -40,7 +41,7 @@ def round_to_float(value):
         return (-1) ** sign * math.inf
 
 
-def print_case(name, function, *arguments):
+def print_case(name: str, function: Callable[..., mpmath.mpf | mpmath.mpc], *arguments: float) -> None:
     if 0 in arguments or name in ("exp", "sinh", "cosh", "tanh") and abs(arguments[0]) > 1e6 or name == "logbase" and (min(arguments) < 0 or arguments[0] == 1):
         return
     value = function(*map(mpmath.mpf, arguments))
