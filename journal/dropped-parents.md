@@ -19,7 +19,25 @@ Running `CASCADE` and `SET NULL` at that commit, as SQLite would have, was rejec
 | Allow it if another table looks like a copy | A guess, of the kind that failed both ways before |
 | Refuse, unless a `PRAGMA foreign_keys=OFF` is still unused | Chosen |
 
-The pragma is the client's own statement that keys are off. It is shared until any `ON`, a commit with keys off, or 5 minutes, and only lifts this refusal. If it is lost, as in a move, the drop is refused. The cost: in that period another client's `DROP TABLE` also runs as with keys off, which it always did before.
+The pragma is the client's own statement that keys are off, and only lifts this refusal. If it is lost, as in a move, the drop is refused.
+
+### The search for an exact rule
+
+At first the pragma was shared with every token, until any `ON`, a commit with keys off, or 5 minutes. A tester recorded the requests of both tools on three dependent tables. Each statement has its own stream and its own commit: `OFF`, `CREATE new`, `INSERT`, `DROP`, `RENAME`, `ON`. Prisma rebuilds several tables under one `OFF`, and also wraps the drop of a removed model in `OFF` and `ON`.
+
+| Option | Verdict |
+|-|-|
+| Hold the drop back until the rename | Acknowledges a statement that a crash would undo |
+| Rename the parent to a hidden table, and reconnect its children later | Other sessions and exports see a schema that nobody wrote |
+| Require a table that has every referenced key | Refuses Prisma's drop of a parent before that of its child |
+| Let one `OFF` cover one drop | Refuses Prisma's second table |
+| Require that the pragma's stream is closed | Go's driver closes it in a later request |
+| A setting of the token or tenant | Exact, but the documented commands would fail until it is set |
+| Share it only within its token, and only while its stream has run nothing but pragmas | Chosen |
+
+The state between the drop and the rename is a commit with orphans, and the request of that drop equals one from an unrelated stream. So no rule is exact, and [k4](bugs/k4-dropped-parent-leaves-orphans.md) stays open for streams of one token. An application with another token no longer makes a push fail halfway by sending `ON` when it connects. A database keeps one such pragma, so another token's `OFF` replaces it, which can only cause a refusal.
+
+`drizzle-kit push` sends no pragma before it drops a removed table, so it is refused while child rows exist, even if it would drop their table next. `drizzle-kit migrate` uses one transaction and succeeds.
 
 ## `ON` inside a transaction
 

@@ -16,7 +16,7 @@ func TestMain(m *testing.M) { clustertest.Main(m) }
 
 // endpoint is an empty tenant as seen through one node.
 type endpoint struct {
-	url, writeToken, readToken string
+	url, writeToken, otherWriteToken, readToken string
 }
 
 // runThroughEachRoute runs test on one tenant through its owner, and on another through a proxying node.
@@ -40,6 +40,7 @@ func createEndpoint(t *testing.T, cluster *devcluster.Cluster, name string, thro
 		return token.Token
 	}
 	target := endpoint{writeToken: createToken(adminapi.AccessReadWrite), readToken: createToken(adminapi.AccessReadOnly)}
+	target.otherWriteToken = createToken(adminapi.AccessReadWrite)
 	for _, node := range cluster.Nodes {
 		if (node.ID == status.Owner) == throughOwner {
 			target.url = node.URL + "/db/" + name + "/"

@@ -19,7 +19,7 @@ func TestGoDriver(t *testing.T) {
 		require.NoError(t, err)
 		checkValues(t, database)
 		checkTransactions(t, database)
-		checkRebuild(t, database)
+		checkRebuild(t, database, openDatabase(t, target.url, target.otherWriteToken))
 
 		reader := openDatabase(t, target.url, target.readToken)
 		_, err = reader.ExecContext(t.Context(), "DELETE FROM items")
@@ -62,12 +62,14 @@ func checkValues(t *testing.T, database *sql.DB) {
 	require.ErrorContains(t, err, "UNIQUE constraint failed: items.id")
 }
 
-// checkRebuild turns foreign keys off on the pool, which gives each call a new stream.
-func checkRebuild(t *testing.T, database *sql.DB) {
+// checkRebuild turns foreign keys off on the pool, which gives each call a new stream. otherDatabase has another token.
+func checkRebuild(t *testing.T, database, otherDatabase *sql.DB) {
 	_, err := database.ExecContext(t.Context(), `CREATE TABLE parent(id INTEGER PRIMARY KEY); INSERT INTO parent VALUES (1);
 		CREATE TABLE child(id REFERENCES parent ON DELETE CASCADE); INSERT INTO child VALUES (1)`)
 	require.NoError(t, err)
 	for _, statement := range []string{"PRAGMA foreign_keys=OFF", "DROP TABLE parent"} {
+		_, err = otherDatabase.ExecContext(t.Context(), "DROP TABLE parent")
+		require.ErrorContains(t, err, "refer to the dropped table")
 		_, err = database.ExecContext(t.Context(), statement)
 		require.NoError(t, err)
 	}

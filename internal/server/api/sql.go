@@ -36,14 +36,20 @@ func (h *Handler) serveSQL(c *call, tenant Tenant, serve func(context.Context, h
 		return err
 	}
 	target := hrana.Target{
-		Memory:      &c.memory,
-		Decoding:    &c.decoding,
-		Owner:       c.getOwner(),
-		Tenant:      tenant.ID(),
-		TenantName:  c.tenantName,
-		Ownership:   tenant.GetOwnership(),
-		ReadOnly:    readOnly,
-		OpenSession: func(ctx context.Context) (*engine.Session, error) { return tenant.OpenSession(ctx, readOnly) },
+		Memory:     &c.memory,
+		Decoding:   &c.decoding,
+		Owner:      c.getOwner(),
+		Tenant:     tenant.ID(),
+		TenantName: c.tenantName,
+		Ownership:  tenant.GetOwnership(),
+		ReadOnly:   readOnly,
+		OpenSession: func(ctx context.Context) (*engine.Session, error) {
+			session, err := tenant.OpenSession(ctx, readOnly)
+			if err == nil {
+				session.SetClientID(c.identity.TokenID)
+			}
+			return session, err
+		},
 	}
 	if c.pointText != nil {
 		if err := h.bindPoint(c, tenant, &target); err != nil {

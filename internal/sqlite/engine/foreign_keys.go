@@ -53,18 +53,15 @@ func (s *Session) applyEnforcement(isEnforced bool) {
 	switch {
 	case s.isReadOnly:
 	case isEnforced:
-		shared.reset()
+		shared.reset(s.clientID)
 	case !s.transaction.isOpen:
-		shared.turnOff()
+		shared.turnOff(s.clientID)
 	}
 }
 
 // settleForeignKeys follows each statement.
 func (c *connection) settleForeignKeys() {
 	c.resumeForeignKeys()
-	if c.files.main.committedTxid != 0 && c.session.settings[foreignKeysPragmaName] != "" {
-		c.database.foreignKeysPragma.reset() // The session has used its pragma itself.
-	}
 	if c.hasPendingEnforcement && c.sqlite.GetAutocommit() {
 		c.hasPendingEnforcement = false
 		c.setForeignKeys(true)
@@ -92,6 +89,9 @@ func (c *connection) resumeForeignKeys() {
 // applyForeignKeyRules runs before the current statement, which has the text sql and effect.
 func (s *Session) applyForeignKeyRules(sql string, effect Effect) error {
 	c, changes := s.connection, &s.transaction.tableChanges
+	if s.settings[foreignKeysPragmaName] != "" && c.current.keyword != keywordPragma && !s.isReadOnly {
+		s.database.foreignKeysPragma.reset(s.clientID) // The session uses its pragma itself.
+	}
 	switch {
 	case c.hasSuspendedForeignKeys:
 		table, _ := parseDroppedTable(sql)

@@ -1,11 +1,13 @@
 package engine_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/sqlite/engine"
+	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 )
 
 const createChild = `CREATE TABLE child(parent REFERENCES Items ON DELETE CASCADE ON UPDATE SET NULL);
@@ -94,13 +96,15 @@ func TestDropThatAddsNoOrphanCommits(t *testing.T) {
 func TestUnusedPragmaOfAnotherSessionAllowsARebuild(t *testing.T) {
 	const turnOff = "PRAGMA foreign_keys=OFF;"
 	for name, test := range map[string]struct {
-		script                string
+		script, clientID      string
 		isReadOnly, isAllowed bool
 	}{
 		"unused":           {script: turnOff, isAllowed: true},
 		"read-only":        {script: turnOff, isReadOnly: true},
 		"turned on again":  {script: turnOff + "PRAGMA foreign_keys=ON"},
 		"used by a commit": {script: turnOff + "INSERT INTO items VALUES (2, 2)"},
+		"used by a read":   {script: turnOff + "SELECT * FROM items"},
+		"another client":   {script: turnOff, clientID: "other"},
 		"in a transaction": {script: "BEGIN;" + turnOff + "ROLLBACK"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -108,6 +112,7 @@ func TestUnusedPragmaOfAnotherSessionAllowsARebuild(t *testing.T) {
 			require.NoError(t, session.ExecuteScript(t.Context(), createChild))
 			other, err := fixture.Database.OpenSession(t.Context(), test.isReadOnly)
 			require.NoError(t, err)
+			other.SetClientID(test.clientID)
 			require.NoError(t, other.ExecuteScript(t.Context(), test.script))
 			other.Close()
 			requireErrorCode(t, session, "INSERT INTO child VALUES (7)", "SQLITE_CONSTRAINT")
@@ -116,6 +121,29 @@ func TestUnusedPragmaOfAnotherSessionAllowsARebuild(t *testing.T) {
 			requireValue(t, session, "SELECT count(*) FROM child JOIN items ON id = parent", 1)
 		})
 	}
+}
+
+func TestPragmaOfAnotherClientDoesNotInterruptARebuild(t *testing.T) {
+	fixture, session := openWithTable(t, engine.Limits{})
+	require.NoError(t, session.ExecuteScript(t.Context(), createChild))
+	executeAll(t, fixture.OpenSession(t), "PRAGMA foreign_keys=OFF")
+	application := fixture.OpenSession(t)
+	application.SetClientID("application")
+	executeAll(t, application, "PRAGMA foreign_keys=ON")
+	require.NoError(t, session.ExecuteScript(t.Context(), rebuildParent))
+}
+
+func TestUnusedPragmaOfAnotherSessionAddsNoOrphan(t *testing.T) {
+	fixture, session := openWithTable(t, engine.Limits{})
+	require.NoError(t, session.ExecuteScript(t.Context(), createChild))
+	executeAll(t, fixture.OpenSession(t), "PRAGMA foreign_keys=OFF")
+	requireValue(t, session, "PRAGMA foreign_keys", 1)
+	_ = session.ExecuteScript(t.Context(), "DROP TABLE items") // A refusal is correct.
+	var violation error
+	if orphanCount := len(executeAll(t, session, "PRAGMA foreign_key_check").Values); orphanCount > 0 {
+		violation = fmt.Errorf("the drop committed %d orphans", orphanCount)
+	}
+	knownbug.ExpectFailure(t, "k4", "committed 1 orphans", violation)
 }
 
 func TestDropOfATemporaryTableRunsNoForeignKeyAction(t *testing.T) {

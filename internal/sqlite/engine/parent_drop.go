@@ -14,23 +14,37 @@ import (
 // sharedPragmaTimeout bounds how long a sharedPragma stays off, in case its client never turns it on again.
 const sharedPragmaTimeout = 5 * time.Minute
 
-// sharedPragma is a PRAGMA foreign_keys=OFF under which nothing has committed yet. It applies to DROP TABLE in every
-// session, because drizzle-kit push, prisma db push and connection pools send each statement on another stream.
-type sharedPragma struct{ expiryTime atomic.Pointer[time.Time] }
+// sharedPragma is the latest PRAGMA foreign_keys=OFF whose session has run only pragmas since. It applies to DROP TABLE in
+// each session of its client, because drizzle-kit push, prisma db push and connection pools send each statement on another stream.
+type sharedPragma struct{ latest atomic.Pointer[unusedPragma] }
 
-func (p *sharedPragma) turnOff() { p.expiryTime.Store(new(time.Now().Add(sharedPragmaTimeout))) }
-
-func (p *sharedPragma) reset() { p.expiryTime.Store(nil) }
-
-func (p *sharedPragma) isOff() bool {
-	expiryTime := p.expiryTime.Load()
-	return expiryTime != nil && time.Now().Before(*expiryTime)
+type unusedPragma struct {
+	clientID   string
+	expiryTime time.Time
 }
+
+func (p *sharedPragma) turnOff(clientID string) {
+	p.latest.Store(&unusedPragma{clientID, time.Now().Add(sharedPragmaTimeout)})
+}
+
+func (p *sharedPragma) reset(clientID string) {
+	if latest := p.latest.Load(); latest != nil && latest.clientID == clientID {
+		p.latest.CompareAndSwap(latest, nil)
+	}
+}
+
+func (p *sharedPragma) isOff(clientID string) bool {
+	latest := p.latest.Load()
+	return latest != nil && latest.clientID == clientID && time.Now().Before(latest.expiryTime)
+}
+
+// SetClientID precedes the first statement. Sessions with the same clientID share an unused PRAGMA foreign_keys=OFF.
+func (s *Session) SetClientID(clientID string) { s.clientID = clientID }
 
 // checkParentDrop precedes the drop of table outside a transaction, with foreign keys on.
 func (s *Session) checkParentDrop(table string) error {
 	c := s.connection
-	if c.current.writesTemp && !c.current.writesMain || s.database.foreignKeysPragma.isOff() {
+	if c.current.writesTemp && !c.current.writesMain || s.database.foreignKeysPragma.isOff(s.clientID) {
 		return nil
 	}
 	keys, err := listForeignKeys(c.visitRows)

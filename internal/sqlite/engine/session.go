@@ -21,6 +21,7 @@ const transactionLifetimeFactor = 20
 type Session struct {
 	database        *Database
 	isReadOnly      bool
+	clientID        string                           // see SetClientID
 	isMathMigration bool                             // see migrateMath
 	statement       atomic.Pointer[statementContext] // nil between statements
 
