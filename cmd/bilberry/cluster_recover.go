@@ -66,6 +66,9 @@ func formatRecoveryReport(report recovery.Report, isDryRun bool) string {
 		}
 		rows = append(rows, row)
 		counts[tenant.State]++
+		for _, lost := range tenant.Lost {
+			fmt.Fprintf(&notes, "Txids %d to %d of %s (%s) do not restore.\n", lost.FromTxid, lost.ToTxid, tenant.Name, tenant.ID)
+		}
 		if len(tenant.Branches) > 0 {
 			fmt.Fprintf(&notes, "The new cluster does not keep the branches %v of %s; save what you need with `restore --branch` before nodes start.\n",
 				tenant.Branches, tenant.Name)

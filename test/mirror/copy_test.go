@@ -132,6 +132,12 @@ func TestCopyWithoutAMiddlePackContinuesAtALaterSnapshotOrBeforeThatPack(t *test
 	require.NoError(t, err)
 	require.Len(t, status.Lost, 2)
 	assert.Equal(t, beforeLoss.Txid+1, status.Lost[0].FromTxid)
+	assert.ElementsMatch(t, status.Lost[:1], findTenant(report, snapshotted).Lost)
+	_, err = f.restoreFrom(f.target, "snapshotted", "--txid", fmt.Sprint(beforeLoss.Txid+1))
+	requireCode(t, failure.ObjectMissing, err)
+	// The copy names the pack only if its index was written after that.
+	missingKey := failure.From(err).Key
+	assert.True(t, slices.ContainsFunc(append(lostKeys, "streams/node-1/1/packs/"), func(key string) bool { return strings.HasSuffix(missingKey, key) }), missingKey)
 }
 
 func TestTenantWithoutARestorableStateKeepsItsNameAndAForkOfALostPointDoesNot(t *testing.T) {

@@ -55,7 +55,7 @@ func (r *Repairer) findAffectedRanges(ctx context.Context, found scrub.Result) (
 		case object.Segment != nil:
 			mark.Range = chain.Range{FromTxid: object.Segment.FirstTxid, FromTime: object.Segment.FirstTime}
 		case object.Archive != nil && object.IsUnreadableList:
-			mark.Range = getArchiveRange(*object.Archive)
+			mark.Range = object.Archive.GetRange()
 		case object.Archive != nil:
 			continue
 		}

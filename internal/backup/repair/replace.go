@@ -144,7 +144,7 @@ func selectMergeInputs(ref segment.Ref, extent verify.Extent, replaced []segment
 func (r *Repairer) replaceArchive(ctx context.Context, archive manifest.Archive) (*manifest.Damage, error) {
 	replacement, err := retention.CopyArchive(ctx, r.Tenant.DataStore, r.Tenant.ID, archive)
 	if failure.IsDamage(err) {
-		return &manifest.Damage{Range: getArchiveRange(archive)}, nil
+		return &manifest.Damage{Range: archive.GetRange()}, nil
 	}
 	if err != nil {
 		return nil, err
@@ -156,10 +156,4 @@ func (r *Repairer) replaceArchive(ctx context.Context, archive manifest.Archive)
 		}
 		return err
 	})
-}
-
-func getArchiveRange(archive manifest.Archive) chain.Range {
-	return chain.Range{
-		FromTxid: archive.Base.Txid, FromTime: archive.Base.Time, ToTxid: archive.Last.Txid, ToTime: archive.Last.Time,
-	}
 }

@@ -11,7 +11,6 @@ import (
 	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
-	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/format/segment"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/timerecord"
@@ -19,7 +18,6 @@ import (
 
 // chainPlan finds the latest state that a tenant's objects lead to. A copy of a live bucket may have a manifest
 // without its newest objects, and has the transactions of those in packs and replaced segments.
-// It leaves archived generations to the audits of the new cluster.
 type chainPlan struct {
 	store    objectstore.Store
 	manifest *manifest.Manifest
@@ -48,8 +46,10 @@ func (r *recovery) planChain(ctx context.Context, t *tenant) (err error) {
 	if err := plan.listObjects(ctx); err != nil {
 		return err
 	}
-	isBaseRestorable := len(m.Archives) > 0 || m.Generations[0].IsForkBase(m.Tenant) && r.canRestore(*m.Generations[0].Parent)
-	if err := plan.walkGenerations(ctx, isBaseRestorable); err != nil {
+	if err = plan.checkArchives(ctx); err == nil {
+		err = plan.walkGenerations(ctx, r.checkFirstBase(plan))
+	}
+	if err != nil {
 		return fmt.Errorf("tenant %q (%s): %w", m.Name, m.Tenant, err)
 	}
 	switch {
@@ -62,6 +62,24 @@ func (r *recovery) planChain(ctx context.Context, t *tenant) (err error) {
 	}
 	t.chain = plan
 	return err
+}
+
+// checkFirstBase reports whether the base of the manifest's first generation restores without its own snapshot.
+// It marks that of a fork which has neither a snapshot nor a path through its source.
+func (r *recovery) checkFirstBase(plan *chainPlan) bool {
+	m := plan.manifest
+	first := &m.Generations[0]
+	switch {
+	case len(m.Archives) > 0:
+		return hasArchivedPath(m, first.GetPrecedingTxid())
+	case !first.IsForkBase(m.Tenant):
+		return false
+	case r.canRestore(*first.Parent):
+		return true
+	case first.Snapshot == nil && !m.IsSnapshotDamaged(first.ID):
+		plan.addMark(first, manifest.KindSnapshot, r.findLossCause(*first.Parent), chain.Range{})
+	}
+	return false
 }
 
 // truncateManifest ends the manifest of plan at its last position.
@@ -86,7 +104,7 @@ func (r *recovery) truncateManifest(ctx context.Context, plan *chainPlan) (err e
 	m.EndHistoryAt(last, closedTime)
 	current := m.CurrentGeneration()
 	current.Segments = append(current.Segments, plan.partial...)
-	return nil
+	return verify.UpdateLostRanges(ctx, r.store, m, m.Compacted)
 }
 
 func (p *chainPlan) listObjects(ctx context.Context) error {
@@ -223,8 +241,7 @@ func (p *chainPlan) extendGeneration(ctx context.Context, generation *manifest.G
 	if end := generation.End(); end.Txid < limit {
 		_, isListed := p.manifest.FindLostRange(end.Txid + 1)
 		if p.hasPath = false; limit != math.MaxUint64 && (!isListed || len(refs) > 0) {
-			// Nothing shows which pack the copy lacks, so the mark has the slot before the stream's first.
-			missing := failure.NewMissing(pack.ID{}.Key(p.manifest.Owner.Stream))
+			missing := failure.NewMissing(p.sources.findPackKey(p.manifest, end.Txid+1))
 			p.addMark(generation, manifest.KindPack, missing, chain.Range{FromTxid: end.Txid + 1, FromTime: end.Time, ToTxid: limit})
 		}
 	}

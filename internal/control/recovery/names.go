@@ -20,15 +20,23 @@ func hasHeldName(m *manifest.Manifest) bool {
 	return m.HasHeldName || !m.IsDeleted() && (m.PendingName == nil || m.PendingName.DeletedAt != 0)
 }
 
+// isPreferredHolder prefers a live tenant even to a newer one, since CreatedAt depends on the clock of one node.
+func isPreferredHolder(m, other *manifest.Manifest) bool {
+	if m.IsDeleted() != other.IsDeleted() {
+		return other.IsDeleted()
+	}
+	return m.CreatedAt > other.CreatedAt
+}
+
 // planNames derives the bindings from the manifests, since a copy has each object as of another time.
-// A name means its newest tenant, so an older one was deleted, even if its manifest does not show that yet.
+// Of two live tenants of one name the older was deleted, although its manifest does not show that yet.
 func (r *recovery) planNames(ctx context.Context) error {
 	r.holders = map[string]*tenant{}
 	for _, t := range r.tenants {
 		if t.next == nil || !hasHeldName(t.next) {
 			continue
 		}
-		if other := r.holders[t.name]; other == nil || other.next.CreatedAt < t.next.CreatedAt {
+		if other := r.holders[t.name]; other == nil || isPreferredHolder(t.next, other.next) {
 			r.holders[t.name] = t
 		}
 	}

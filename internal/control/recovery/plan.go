@@ -199,9 +199,19 @@ func (r *recovery) canRestore(parent manifest.Parent) bool {
 	case source.next.IsBeforeHistory(parent.Txid):
 		return source.next.HasHeldPath(parent.Txid)
 	case parent.Txid < source.next.Generations[0].Base.Txid:
-		return true // It is archived.
+		return hasArchivedPath(source.next, parent.Txid)
 	}
 	return slices.ContainsFunc(source.chain.restorable, func(restorable chain.Range) bool {
 		return restorable.FromTxid <= parent.Txid && parent.Txid <= restorable.ToTxid
 	})
+}
+
+// findLossCause returns the object that parent lacks, which is its tenant's manifest unless that lists the loss.
+func (r *recovery) findLossCause(parent manifest.Parent) *failure.Error {
+	if source := r.tenants[parent.Tenant]; source != nil && source.next != nil {
+		if lost, isListed := source.next.FindLostRange(parent.Txid); isListed {
+			return failure.From(lost.Err())
+		}
+	}
+	return failure.NewMissing(register.CopyKeys(catalog.ManifestKey(parent.Tenant))[0])
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/clusterrecord"
@@ -37,6 +38,8 @@ type TenantReport struct {
 	ContinuedTxid chain.Txid `json:"continued_txid"`
 	// CompleteThrough is the time through which no commit is lost.
 	CompleteThrough time.Time `json:"complete_through,omitzero"`
+	// Lost has the ranges before LastTxid that do not restore.
+	Lost []adminapi.Range `json:"lost,omitempty"`
 	// Branches has the mirror's branches, whose objects the new cluster does not keep.
 	Branches []uint64 `json:"branches,omitempty"`
 }
@@ -106,6 +109,14 @@ func (r *recovery) describeTenant(t *tenant) (entry TenantReport, isReported boo
 			return entry, false
 		}
 		last, closedTime = gap.Parent, gap.FromTime-1
+	}
+	for _, lost := range m.Lost {
+		if lost.ToTxid < last.Txid {
+			entry.Lost = append(entry.Lost, adminapi.NewRanges([]chain.Range{lost.Range})...)
+		} else if t.chain == nil && lost.FromTxid <= last.Txid && lost.ToTxid >= m.Compacted.Txid {
+			entry.State, entry.Lost = StateDamaged, nil
+			return entry, true
+		}
 	}
 	entry.LastTxid, entry.LastTime, entry.CompleteThrough = last.Txid, last.Time.AsTime(), closedTime.AsTime()
 	entry.ContinuedTxid = last.Txid + manifest.RecoveryGapTxidCount

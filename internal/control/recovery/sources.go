@@ -12,6 +12,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/format/segment"
 	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/objectstore"
@@ -24,6 +25,8 @@ type transactionSources struct {
 	tenant chain.TenantID
 	// pieces is ordered by first txid.
 	pieces []stream.Piece
+	// missing has the pieces whose packs the copy lacks.
+	missing []stream.Piece
 	// replaced has the layers in the manifest's garbage.
 	replaced []segment.Ref
 }
@@ -39,12 +42,30 @@ func (r *recovery) listSources(m *manifest.Manifest) transactionSources {
 	sources := transactionSources{store: r.store, tenant: m.Tenant}
 	for _, id := range r.formerStreams {
 		sources.pieces = append(sources.pieces, r.remains[id].Pieces[m.Tenant]...)
+		sources.missing = append(sources.missing, r.remains[id].MissingPieces[m.Tenant]...)
 	}
 	slices.SortStableFunc(sources.pieces, func(a, b stream.Piece) int { return cmp.Compare(a.FirstTxid, b.FirstTxid) })
 	for _, garbage := range m.Garbage {
 		sources.replaced = append(sources.replaced, slices.DeleteFunc(garbage.ListSegments(), func(ref segment.Ref) bool { return !ref.IsLayer() })...)
 	}
 	return sources
+}
+
+// findPackKey returns the key of the pack that was published with txid of m.
+// If the copy has no record of that, it returns the prefix of the packs of the tenant's owner at txid.
+func (s transactionSources) findPackKey(m *manifest.Manifest, txid chain.Txid) string {
+	for _, piece := range slices.Concat(s.pieces, s.missing) {
+		if piece.FirstTxid <= txid && txid <= piece.LastTxid && piece.Key != "" {
+			return piece.Key
+		}
+	}
+	owner := m.Owner
+	for _, former := range slices.Backward(m.FormerOwners) {
+		if txid <= owner.Start.Txid {
+			owner = former
+		}
+	}
+	return pack.KeyPrefix(owner.Stream)
 }
 
 // findLongestRun reads the candidates that continue previous, up to limit. The result ends at previous if none is intact.

@@ -31,6 +31,11 @@ type Damage struct {
 	Skippable bool `json:"skippable,omitempty"`
 }
 
+// GetRange returns the transactions that are lost with both copies of a.
+func (a Archive) GetRange() chain.Range {
+	return chain.Range{FromTxid: a.Base.Txid, FromTime: a.Base.Time, ToTxid: a.Last.Txid, ToTime: a.Last.Time}
+}
+
 // Finding is a damaged object as a verification reports it.
 type Finding struct {
 	Key     string       `json:"key"`

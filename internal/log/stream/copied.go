@@ -47,6 +47,8 @@ func (c Closure) FindClosedTime(tenant chain.TenantID, last chain.Position) chai
 type Remains struct {
 	// Pieces has the published pieces whose packs are in the copy, in no order. Some occur twice.
 	Pieces map[chain.TenantID][]Piece
+	// MissingPieces has those that the index locates in other packs.
+	MissingPieces map[chain.TenantID][]Piece
 	// UncertainTimes has the ranges that the packs and the index state.
 	UncertainTimes pack.TenantRanges
 }
@@ -62,13 +64,15 @@ func ReadRemains(ctx context.Context, store objectstore.Store, id chain.StreamID
 	if err != nil {
 		return Remains{}, err
 	}
-	remains := Remains{Pieces: map[chain.TenantID][]Piece{}, UncertainTimes: index.Times.GetTenants()}
+	remains := Remains{Pieces: map[chain.TenantID][]Piece{}, MissingPieces: map[chain.TenantID][]Piece{}, UncertainTimes: index.Times.GetTenants()}
 	addPieces := func(tenant chain.TenantID, pieces ...pack.Piece) {
-		pieces = slices.DeleteFunc(slices.Clone(pieces), func(piece pack.Piece) bool {
-			_, isStored := directories[piece.Pack]
-			return piece.Segment == nil && (!isStored || piece.Length == 1)
-		})
-		remains.Pieces[tenant] = append(remains.Pieces[tenant], objects.buildTail(&pack.Attachment{Pieces: pieces}, 0, nil).Pieces...)
+		for _, piece := range pieces {
+			list := remains.Pieces
+			if _, isStored := directories[piece.Pack]; piece.Segment == nil && (!isStored || piece.Length == 1) {
+				list = remains.MissingPieces
+			}
+			list[tenant] = append(list[tenant], objects.buildTail(&pack.Attachment{Pieces: []pack.Piece{piece}}, 0, nil).Pieces...)
+		}
 	}
 	// Only the index locates the pieces of a repaired pack.
 	for tenantID, tenant := range index.Tenants {

@@ -1,0 +1,133 @@
+package mirror_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/recovery"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/layout"
+	"bilberry.dev/bilberry/internal/store/register"
+	"bilberry.dev/bilberry/internal/tools/devcluster"
+)
+
+func (f *fixture) readSourceManifest(id chain.TenantID) *manifest.Manifest {
+	stored, err := catalog.ReadManifest(f.t.Context(), f.openSource(), id)
+	require.NoError(f.t, err)
+	return stored.Manifest
+}
+
+// writeNextArchive adds generations until the owner has written an archive, and returns the manifest with it.
+func (f *fixture) writeNextArchive(name string, id chain.TenantID) *manifest.Manifest {
+	previous := f.readSourceManifest(id).Archives
+	for {
+		f.insertRows(name, 2)
+		f.requireSuccess(f.admin.SnapshotTenant(f.t.Context(), name))
+		f.compactTenants(name)
+		if current := f.readSourceManifest(id); !slices.Equal(current.Archives, previous) {
+			return current
+		}
+	}
+}
+
+// copyObjectsExcept omits the keys that start with one of prefixes.
+func (f *fixture) copyObjectsExcept(prefixes ...string) {
+	f.copyObjects(slices.DeleteFunc(f.listSourceKeys(), func(key string) bool {
+		return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
+	}))
+}
+
+func getArchiveKeyPrefix(m *manifest.Manifest) string {
+	return strings.TrimSuffix(m.Archives[len(m.Archives)-1].Copies[0].Key, "0")
+}
+
+// requireReportedLosses checks that exactly the ranges that the report lists do not restore.
+func (f *fixture) requireReportedLosses(tenant recovery.TenantReport) {
+	f.t.Helper()
+	for _, recorded := range f.histories[tenant.ID] {
+		isLost := recorded.Txid > tenant.LastTxid
+		for _, lost := range tenant.Lost {
+			isLost = isLost || lost.FromTxid <= recorded.Txid && recorded.Txid <= lost.ToTxid
+		}
+		if isLost {
+			_, err := f.restoreFrom(f.target, formatID(tenant.ID), selectTxid(recorded)...)
+			requireCode(f.t, failure.ObjectMissing, err)
+		} else {
+			f.requireRestore(recorded, formatID(tenant.ID), selectTxid(recorded)...)
+		}
+	}
+}
+
+func TestCopyWithoutTheLatestVersionOfAnArchiveUsesTheEarlierOne(t *testing.T) {
+	f := startFixture(t, devcluster.Options{NodeCount: 1})
+	id := f.createTenant("shop")
+	earlier := f.writeNextArchive("shop", id).Archives[0]
+	current := f.writeNextArchive("shop", id)
+	last := f.insertRows("shop", 1)
+	f.compactTenants("shop")
+	f.copyObjectsExcept(getArchiveKeyPrefix(current), "streams/")
+	f.destroyCluster()
+
+	tenant := findTenant(f.recoverTarget(), id)
+	require.Len(t, tenant.Lost, 1)
+	assert.Equal(t, earlier.Last.Txid+1, tenant.Lost[0].FromTxid)
+	f.requireReportedLosses(tenant)
+	f.startRecoveredCluster(1, nil)
+	f.requireContinuation(tenant, last)
+	assert.Equal(t, tenant, findTenant(f.recoverTarget(), id))
+}
+
+func TestCopyWithoutAnArchiveOrItsObjectsHasATrueReport(t *testing.T) {
+	f := startFixture(t, devcluster.Options{NodeCount: 1})
+	withoutArchive, withoutBase, withoutSegment := f.createTenant("archive"), f.createTenant("base"), f.createTenant("segment")
+	f.insertRows("archive", 1)
+	fork := f.forkTenant("archive", "preview", "1h")
+	omitted := []string{"streams/", getArchiveKeyPrefix(f.writeNextArchive("archive", withoutArchive))}
+	current := f.writeNextArchive("base", withoutBase)
+	omitted = append(omitted, getArchiveKeyPrefix(current), layout.Snapshot.FormatKey(withoutBase))
+	archived, err := catalog.ReadArchive(t.Context(), f.openSource(), f.writeNextArchive("segment", withoutSegment).Archives[0])
+	require.NoError(t, err)
+	f.copyObjectsExcept(append(omitted, layout.Segment.FormatKey(withoutSegment))...)
+	f.destroyCluster()
+
+	report := f.recoverTarget()
+	assert.Equal(t, recovery.StateDamaged, findTenant(report, withoutBase).State)
+	assert.Equal(t, recovery.StateDamaged, findTenant(report, fork).State)
+	assert.GreaterOrEqual(t, len(findTenant(report, withoutSegment).Lost), len(archived))
+	f.startRecoveredCluster(1, nil)
+	for _, id := range []chain.TenantID{withoutArchive, withoutSegment} {
+		f.requireReportedLosses(findTenant(report, id))
+		f.requireContinuation(findTenant(report, id), f.histories[id][len(f.histories[id])-1])
+	}
+	assert.Equal(t, report.Tenants, f.recoverTarget().Tenants)
+}
+
+func TestRecoveryKeepsALiveTenantWhoseNameHadAHolderWithALaterClock(t *testing.T) {
+	f := startFixture(t, devcluster.Options{NodeCount: 1})
+	former := f.createTenant("shop")
+	f.requireSuccess(f.admin.DeleteTenant(t.Context(), "shop"))
+	live := f.createTenant("shop")
+	f.mirrorOnce()
+	f.destroyCluster()
+	value, err := register.Read(t.Context(), f.openTarget(), catalog.ManifestKey(former))
+	require.NoError(t, err)
+	skewed, err := manifest.Decode(value.Data)
+	require.NoError(t, err)
+	skewed.CreatedAt, skewed.DeletedAt = skewed.CreatedAt.Add(time.Minute), skewed.DeletedAt.Add(time.Minute)
+	data, err := manifest.Encode(skewed)
+	require.NoError(t, err)
+	f.requireSuccess(register.Overwrite(t.Context(), f.openTarget(), catalog.ManifestKey(former), value, 0, data))
+
+	report := f.recoverTarget()
+	require.Equal(t, recovery.StateLive, findTenant(report, live).State)
+	f.startRecoveredCluster(1, nil)
+	f.requireExactPrefix(findTenant(report, live))
+}
