@@ -26,7 +26,7 @@ A wrong guess: the owner should fail with `not_backed_up` while a range is unpub
 
 A sealer gives every commit that no other clock has checked a range up to its own time. Four things check a commit:
 
-1. A published pack, unless it states that the store's answer was too slow to rule out a pause.
+1. A pack that has the commit or closes its time, unless it states that the store's answer was too slow to rule out a pause. At first only the commit's own pack counted. Seed 720071 rolled an index back behind collected packs, and commits that the seal shipped again were refused.
 2. The owner's process, if it has survived and has no unpublished range.
 3. A member that received a later message of the owner at most 1 s after that message's time.
 4. All members together, if each has run since before the commit. A write waits for a member's time before it starts, and logs any lag.

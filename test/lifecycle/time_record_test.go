@@ -82,6 +82,7 @@ func TestRangeOnlyInATimeRecordOfFormat4ReachesTheManifest(t *testing.T) {
 					}
 					return nil
 				})
+				l.revokeAllTokens() // This write of the manifest waits until the owner has finished the previous one.
 				l.deleteRegister(timerecord.GetKey(l.id))
 				require.Equal(l.t, 1, l.countInexactSamples())
 			})
@@ -111,12 +112,16 @@ func TestFormerOwnerSendsALaterRangeToTheManifest(t *testing.T) {
 		l.commitRows(1)
 		l.pauseMachines(20 * time.Second)
 		l.commitRows(1)
-		l.moveTenant(l.Machines[(slices.Index(l.Machines, l.owner)+1)%len(l.Machines)])
-		require.True(l.t, slices.ContainsFunc(l.readManifest().UncertainTimes, clock.UncertainRange.IsProvisional))
+		provisional := l.readManifest().UncertainTimes[0]
+		require.True(l.t, provisional.IsProvisional())
+		target := l.Machines[(slices.Index(l.Machines, l.owner)+1)%len(l.Machines)]
+		l.takeDown(target)() // The ranges of its next process start after the commit, so they cover none of the former owner's.
+		l.moveTenant(target)
 		l.setClockErrors(0, 0)
 		time.Sleep(2 * time.Minute)
-		ranges := l.readManifest().UncertainTimes
-		require.False(l.t, slices.ContainsFunc(ranges, clock.UncertainRange.IsProvisional), "%+v", ranges)
+		first := l.readManifest().UncertainTimes[0]
+		require.Equal(l.t, provisional.First, first.First)
+		require.False(l.t, first.IsProvisional())
 		require.False(l.t, l.checkSample(l.samples[1]), "a timestamp in the pause")
 	})
 }

@@ -1,6 +1,7 @@
 package pack
 
 import (
+	"cmp"
 	"encoding/binary"
 	"maps"
 	"time"
@@ -58,6 +59,15 @@ func (t *Times) GetTenants() TenantRanges {
 		return nil
 	}
 	return t.Tenants
+}
+
+// GetCheckedTime returns the commit time through which the store's clock has checked
+// the writer's, according to a pack or index with closedTime. It is zero for nil.
+func (t *Times) GetCheckedTime(closedTime chain.Time) chain.Time {
+	if t == nil {
+		return 0
+	}
+	return cmp.Or(t.UncheckedAfter, closedTime)
 }
 
 // WithTenants returns a copy of t with other Tenants.

@@ -54,7 +54,9 @@ func (s sealer) addTimes(
 	// A writer of an earlier format may have had members that keep no evidence, so every failover would refuse timestamps.
 	if isFormat5Log {
 		addUncheckedHeads(&recovered, index)
-		ranges = ranges.Merge(recorder.BoundUncheckedCommits(recovered, s.ClockEvidence))
+		evidence := s.ClockEvidence
+		evidence.CheckedTime = max(evidence.CheckedTime, findCheckedTime(index, found))
+		ranges = ranges.Merge(recorder.BoundUncheckedCommits(recovered, evidence))
 	}
 	seal.Times = index.Times.WithTenants(ranges)
 	seal.Times.UncheckedAfter = 0
@@ -72,6 +74,18 @@ func (s sealer) addPieceTimes(recovered *timerecord.RecoveredCommits, directory 
 			recovered.AddCommits(event.Tenant, min(previousTime+1, event.Head.Time), event.Head.Time)
 		}
 	}
+}
+
+// findCheckedTime returns the commit time through which index or a later pack states that the store's clock has checked
+// the writer's. That also covers the commits which the seal ships: those of a lagging tenant, or of a lost pack.
+func findCheckedTime(index *pack.Index, found unindexedSlots) chain.Time {
+	checkedTime := index.Times.GetCheckedTime(index.ClosedTime)
+	for _, current := range found.all {
+		if current.directory != nil && !current.isSeal() {
+			checkedTime = max(checkedTime, current.directory.Times.GetCheckedTime(current.directory.ClosedTime))
+		}
+	}
+	return checkedTime
 }
 
 // addUncheckedHeads adds the published commits that only slow answers of the store have followed.

@@ -219,11 +219,13 @@ func TestSealBoundsOnlyTheCommitsThatNoClockHasChecked(t *testing.T) {
 	const downtime = time.Minute
 	type evidence = timerecord.ClockEvidence
 	for label, testCase := range map[string]struct {
-		isPublished, isAnswerSlow bool
-		getEvidence               func(commitTime chain.Time) evidence
-		isUncertain               bool
+		isPublished, isAnswerSlow, isPackLost bool
+		getEvidence                           func(commitTime chain.Time) evidence
+		isUncertain                           bool
 	}{
 		"published":                     {isPublished: true},
+		"published in a lost pack":      {isPublished: true, isPackLost: true},
+		"lost after a slow answer":      {isPublished: true, isPackLost: true, isAnswerSlow: true, isUncertain: true},
 		"published after a slow answer": {isPublished: true, isAnswerSlow: true, isUncertain: true},
 		"unpublished":                   {isUncertain: true},
 		"a member checked it":           {getEvidence: func(at chain.Time) evidence { return evidence{CheckedTime: at} }},
@@ -236,7 +238,8 @@ func TestSealBoundsOnlyTheCommitsThatNoClockHasChecked(t *testing.T) {
 			runWithRecorder(t, formatgate.RecordFormat, func(f *timedFixture) {
 				tenant, idle := f.attachTenant(), f.attachTenant()
 				f.commit(idle)
-				f.waitUntilIdle()
+				key := f.getPackKey(f.waitUntilIdle() + 1)
+				f.failPuts("/index")
 				f.clock.isUnchecked.Store(testCase.isAnswerSlow)
 				if !testCase.isPublished {
 					f.failPuts("/packs/")
@@ -245,6 +248,9 @@ func TestSealBoundsOnlyTheCommitsThatNoClockHasChecked(t *testing.T) {
 				advanceTime(2 * heartbeatInterval)
 				f.writer.stop()
 				f.store.SetHook(nil)
+				if testCase.isPackLost {
+					require.NoError(f, f.store.Delete(f.Context(), key))
+				}
 				advanceTime(downtime)
 				if testCase.getEvidence != nil {
 					f.sealOptions.ClockEvidence = testCase.getEvidence(tenant.head.Time)
