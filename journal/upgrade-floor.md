@@ -31,6 +31,6 @@ For n1871 and e401 the information is gone. The listing says `name_unconfirmed`,
 
 ## Measurements
 
-`make test-upgrade` took 64 s, with the builds of four releases: one rolling upgrade with two rollbacks, eight upgrades after SIGTERM or SIGKILL under load, and three refusals. No acknowledged row was missing.
+`make test-upgrade` took 64 s, with the builds of four releases: one rolling upgrade with two rollbacks, eight upgrades after SIGTERM or SIGKILL under load, and three refusals. No acknowledged row was missing. With three more upgrades that lack one machine, it took 108 s at a load average of 45.
 
 The floor removed 345 lines of source and added 272, of which the new refusal has about 140. Tests lost 265 lines and gained 159, before the new upgrade tests. These counts omit the checks in the log and the SQL routes.
