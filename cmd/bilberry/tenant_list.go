@@ -12,6 +12,8 @@ import (
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/control/tenant"
 	"bilberry.dev/bilberry/internal/server/client"
+	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/clusterrecord"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
@@ -55,6 +57,11 @@ func listStoredTenants(command *cobra.Command, includeDeleted bool) (entries []a
 	store, err := openStore(command)
 	if err != nil {
 		return nil, err
+	}
+	if _, err := clusterrecord.Read(command.Context(), store); clusterrecord.IsLost(err) {
+		if err := catalog.CheckHasTenants(command.Context(), store); err != nil {
+			return nil, err
+		}
 	}
 	// A listing otherwise writes the markers that speed up the next one.
 	readOnly := objectstore.GuardWrites(store, func(context.Context) error { return errors.ErrUnsupported })

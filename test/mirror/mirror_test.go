@@ -56,13 +56,16 @@ func TestForkIsMirroredOnlyAfterItsPoint(t *testing.T) {
 	f := startFixture(t, devcluster.Options{NodeCount: 1})
 	f.createTenant("shop")
 	base := f.insertRows("shop", 3)
-	f.forkTenant("shop", "preview", "1h")
+	fork := f.forkTenant("shop", "preview", "1h")
+	requireCode(t, failure.NotFound, runCommand(f.newCommand(f.target, "tenant", "list"), new(any)))
 
 	report := f.mirrorOnce()
 	require.Len(t, report.Tenants, 1)
 	assert.Equal(t, mirror.StateWaiting, report.Tenants[0].State)
 	_, err := f.restoreFrom(f.target, "preview")
 	requireCode(t, failure.TenantNotFound, err)
+	_, err = f.restoreFrom(f.target, formatID(fork))
+	requireCode(t, failure.NotBackedUp, err)
 
 	f.compactTenants("shop")
 	require.Empty(t, f.mirrorOnce().Tenants)

@@ -79,6 +79,9 @@ func checkPoint(m *manifest.Manifest, point chain.Point, ignoreRetention bool) e
 	if point.Txid != nil && point.Time != nil {
 		return failure.Errorf(failure.InvalidRequest, "a point has either a txid or a timestamp, not both")
 	}
+	if m.Mirror != nil && m.GetState() == manifest.Fence {
+		return failure.Errorf(failure.NotBackedUp, "the mirror has no state of the tenant yet")
+	}
 	if m.IsTombstone() {
 		return failure.Errorf(failure.PointExpired, "%w at %s", ErrTenantExpired, m.ExpiredAt)
 	}

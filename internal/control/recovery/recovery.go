@@ -16,6 +16,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/log/stream"
+	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/clusterrecord"
 	"bilberry.dev/bilberry/internal/store/deletion"
 	"bilberry.dev/bilberry/internal/store/layout"
@@ -108,7 +109,7 @@ func Recover(ctx context.Context, store objectstore.Store, storeURL string) (Rep
 // readRecord returns the zero record for a copy that has none. isFinished is set if a recovery has activated the bucket.
 func readRecord(ctx context.Context, store objectstore.Store, storeURL string) (stored clusterrecord.Stored, isFinished bool, err error) {
 	if stored, err = clusterrecord.Read(ctx, store); clusterrecord.IsLost(err) {
-		return stored, false, checkHasTenants(ctx, store)
+		return stored, false, catalog.CheckHasTenants(ctx, store)
 	} else if err != nil {
 		return stored, false, err
 	}
@@ -126,14 +127,6 @@ func readRecord(ctx context.Context, store objectstore.Store, storeURL string) (
 		"this is the %s bucket of cluster %s itself, expected a mirror or a copy; if its nodes are lost, see `bilberry node accept-loss`; "+
 			"if it is a replica that has kept each object's time, delete its objects %s*",
 		stored.State, stored.ClusterID, store.BucketKey(layout.ClusterAnchor.FormatKey()))
-}
-
-func checkHasTenants(ctx context.Context, store objectstore.Store) error {
-	for _, err := range store.List(ctx, layout.Manifest.FormatKey(), "") {
-		return err
-	}
-	return failure.Errorf(failure.NotFound, "the store has no cluster record and no object under %s; check its URL",
-		store.BucketKey(layout.Manifest.FormatKey()))
 }
 
 // checkRecovering keeps a paused process from writing after another one has finished the recovery.
