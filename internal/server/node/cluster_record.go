@@ -204,30 +204,3 @@ func (n *node) watchClusterRecord(ctx context.Context) {
 		checked, checkedAt = current, time.Now()
 	}
 }
-
-// guardedStore refuses the writes of a node that must not use its bucket. A frozen bucket still takes the seals.
-type guardedStore struct {
-	*objectstore.Client
-	record *recordWatch
-}
-
-func (s *guardedStore) checkWritable() error {
-	if refused := s.record.refusal.Load(); refused != nil && refused.state != clusterrecord.StateFrozen {
-		return failure.Errorf(failure.Unavailable, "%s", refused.Error())
-	}
-	return nil
-}
-
-func (s *guardedStore) Put(ctx context.Context, key string, data []byte, options objectstore.PutOptions) (string, error) {
-	if err := s.checkWritable(); err != nil {
-		return "", err
-	}
-	return s.Client.Put(ctx, key, data, options)
-}
-
-func (s *guardedStore) Delete(ctx context.Context, keys ...string) error {
-	if err := s.checkWritable(); err != nil {
-		return err
-	}
-	return s.Client.Delete(ctx, keys...)
-}

@@ -15,10 +15,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/peer"
+	"bilberry.dev/bilberry/internal/server/client"
 	"bilberry.dev/bilberry/internal/store/clusterrecord"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
@@ -274,4 +276,41 @@ func TestNodesThatStartAtOnceNeedFewWritesOfTheRecord(t *testing.T) {
 		require.NoError(t, restarted.check(t.Context(), applicant{storeURL: "s3://backups"}, stored.Nodes, nil))
 		require.Equal(t, map[string]int{objectstore.MethodGet: 2, objectstore.MethodHead: 2}, requestCounts)
 	})
+}
+
+func TestNodeConfirmsNoChangeThatOnlyACopyOfItsBucketHas(t *testing.T) {
+	for name, change := range map[string]func(context.Context, *client.Client) error{
+		"sync": func(ctx context.Context, admin *client.Client) error {
+			_, err := admin.SyncTenant(ctx, "shop")
+			return err
+		},
+		"compaction": func(ctx context.Context, admin *client.Client) error {
+			_, err := admin.CompactTenant(ctx, "shop")
+			return err
+		},
+		"revocation": func(ctx context.Context, admin *client.Client) error {
+			_, err := admin.RevokeTokens(ctx, "shop", adminapi.RevokeRequest{})
+			return err
+		},
+		"creation": func(ctx context.Context, admin *client.Client) error {
+			_, err := admin.CreateTenant(ctx, "created", adminapi.CreateRequest{})
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			network, node := startShopNode(t)
+			copied := network.copyStore(node.store)
+			_, err := node.admin.ExecuteSQL(t.Context(), "shop", "INSERT INTO items VALUES (2)")
+			require.NoError(t, err)
+			node.redirectEndpoint(copied)
+			assert.Error(t, change(t.Context(), node.admin))
+			node.waitForStartupProblem("the bucket is a copy")
+
+			node.redirectEndpoint(node.store)
+			node.waitUntilReady()
+			node.requireRowCount(2)
+			node.insertRow()
+			node.requireNoLoss()
+		})
+	}
 }

@@ -163,7 +163,7 @@ func newNode(lifetime context.Context, settings config.Config, version string, e
 	}
 	n.location = peer.NewLocation(store)
 	n.record = &recordWatch{store: store, binding: n.binding, location: n.location, recheck: contextutil.NewSignal()}
-	n.store = &guardedStore{Client: store, record: n.record}
+	n.store = n.newGuardedStore(store)
 	n.timeRecorder = timerecord.NewRecorder(n.store, n.clock)
 	self := cluster.Record{Address: peer.Address{Node: settings.NodeID, URL: settings.AdvertiseURL}, FailureDomain: settings.FailureDomain}
 	n.storeGate = newStoreGate(n.store)

@@ -2,8 +2,9 @@ package objectstore
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
+
+	"bilberry.dev/bilberry/internal/base/contextutil"
 )
 
 // GuardedStore runs a check before each write. A conditional write follows the read of its ETag, so one
@@ -13,7 +14,7 @@ type GuardedStore struct {
 	check func(context.Context) error
 
 	// mutex makes concurrent writes share a check that started after their calls.
-	mutex            sync.Mutex
+	mutex            contextutil.Mutex
 	startedCount     atomic.Uint64
 	lastPassedNumber uint64
 }
@@ -26,7 +27,9 @@ func GuardWrites(store Store, check func(context.Context) error) *GuardedStore {
 // CheckWritable returns the result of a check that starts after the call.
 func (s *GuardedStore) CheckWritable(ctx context.Context) error {
 	earlierCount := s.startedCount.Load()
-	s.mutex.Lock()
+	if !s.mutex.LockUnlessCancelled(ctx) {
+		return ctx.Err()
+	}
 	defer s.mutex.Unlock()
 	if s.lastPassedNumber > earlierCount {
 		return nil
