@@ -30,8 +30,8 @@ func newStoreMirrorCommand() *cobra.Command {
 	var flags mirrorFlags
 	command := &cobra.Command{
 		Use:   "mirror --to URL",
-		Short: "Keep the compacted state of every tenant in a second store",
-		Long: `Keep the compacted state of every tenant in a second store, which must be empty at first.
+		Short: "Keep the history of every tenant in a second store",
+		Long: `Keep the history of every tenant in a second store, which must be empty at first.
 
 The process only reads the source, and has no state: it can be killed and started again at any time.
 It ends when the target stops being a mirror of the source. "restore", "sql --store" and
@@ -126,7 +126,7 @@ func printMirrorReport(command *cobra.Command, report mirror.Report) error {
 		formatCount(int(report.CopiedObjectCount), "object"), formatBytes(report.CopiedBytes), formatTable(rows))
 }
 
-// findMirrorFailure accepts a waiting tenant, which is normal until the point of a fork is compacted.
+// findMirrorFailure accepts a waiting tenant, which is normal until the point of a fork is mirrored.
 func findMirrorFailure(report mirror.Report) error {
 	if count := report.CountTenants(mirror.StateFailed); count > 0 {
 		return failure.Errorf(failure.Unavailable, "%s could not be mirrored", formatCount(count, "tenant"))
@@ -142,7 +142,7 @@ func serveMirrorMetrics(ctx context.Context, address string, running *mirror.Mir
 	registry := prometheus.NewRegistry()
 	factory := promauto.With(registry)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "bilberry_mirror_lag_seconds", Help: "Age of the oldest manifest change that the mirror may lack. Uncompacted commits are not counted.",
+		Name: "bilberry_mirror_lag_seconds", Help: "Age of the oldest published commit or manifest change that the mirror may lack.",
 	}, func() float64 { return running.GetLag().Seconds() })
 	for _, state := range []mirror.State{mirror.StateWaiting, mirror.StateSourceBehind, mirror.StateFailed} {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{

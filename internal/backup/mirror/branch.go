@@ -4,10 +4,12 @@ import (
 	"context"
 	"slices"
 
+	"bilberry.dev/bilberry/internal/backup/compaction"
 	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/layout"
 	"bilberry.dev/bilberry/internal/store/objectstore"
@@ -34,15 +36,51 @@ func (s *tenantSync) keepFormerHistory(ctx context.Context, next *manifest.Manif
 	next.Mirror.Branches = slices.DeleteFunc(slices.Clone(s.stored.listBranches()), func(branch manifest.Branch) bool {
 		return branch.Last.Time < next.Horizon.Time && branch.Last.Txid < next.OldestBase().Txid
 	})
-	if isContinued, err := s.continuesStoredHistory(ctx, next); err != nil || isContinued {
+	tail, err := s.getTails().ReadTail(ctx, s.stored.Manifest)
+	if err != nil {
 		return err
 	}
-	branch := manifest.Branch{Revision: s.stored.value.Revision, Last: s.stored.Compacted}
-	next.Mirror.Branches = append(next.Mirror.Branches, branch)
-	return s.copier.putObject(ctx, formatBranchKey(s.id, branch.Revision), s.stored.value.EncodeCopy(), "")
+	if isContinued, err := s.continuesStoredHistory(ctx, next, &tail); err != nil || isContinued {
+		return err
+	}
+	former, err := s.compactTail(ctx, tail)
+	if err != nil {
+		return err
+	}
+	value := s.stored.value
+	if value.Data, err = manifest.Encode(former); err != nil {
+		return err
+	}
+	next.Mirror.Branches = append(next.Mirror.Branches, manifest.Branch{Revision: value.Revision, Last: former.Compacted})
+	return s.copier.putObject(ctx, formatBranchKey(s.id, value.Revision), value.EncodeCopy(), "")
 }
 
-func (s *tenantSync) continuesStoredHistory(ctx context.Context, next *manifest.Manifest) (bool, error) {
+// compactTail returns the stored manifest with the readable part of tail in segments, since the streams will drop its pieces.
+func (s *tenantSync) compactTail(ctx context.Context, tail stream.Tail) (*manifest.Manifest, error) {
+	former := s.stored.Clone()
+	reader := restore.NewPieceReader(s.target, s.id, former.Compacted, tail.Pieces)
+	last, err := reader.FindLastReadable(ctx, tail.Head)
+	if err != nil {
+		return nil, err
+	}
+	if after := former.Compacted.Txid; last.Txid > after {
+		refs, err := compaction.Writer{Store: s.target, Tenant: s.id}.WriteSegments(ctx, 1, reader.ReadRecords(ctx, after, last.Txid), last.Txid)
+		if err != nil {
+			return nil, err
+		}
+		former.CurrentGeneration().Segments = append(former.CurrentGeneration().Segments, refs...)
+	}
+	if last != tail.Head {
+		tail.ClosedTime = min(tail.ClosedTime, last.Time-1)
+	}
+	former.EndHistoryAt(last, tail.ClosedTime)
+	former.AddUncertainTimes(tail.UncertainTimes)
+	former.Mirror = &manifest.MirrorState{StoreEpoch: s.record.StoreEpoch}
+	return former, nil
+}
+
+// continuesStoredHistory reports whether next has each unexpired point of the stored manifest and its tail that it spans.
+func (s *tenantSync) continuesStoredHistory(ctx context.Context, next *manifest.Manifest, tail *stream.Tail) (bool, error) {
 	stored, oldest := s.stored.Manifest, next.OldestBase()
 	if stored.IsTombstone() {
 		return true, nil
@@ -50,22 +88,37 @@ func (s *tenantSync) continuesStoredHistory(ctx context.Context, next *manifest.
 	if oldest.Txid > stored.OldestBase().Txid && oldest.Time > next.Horizon.Time {
 		return false, nil // No expiry explains the points that are gone.
 	}
+	lastTxid := min(tail.Head.Txid, next.Compacted.Txid)
 	for _, lost := range next.Lost {
-		if known, isKnown := stored.FindLostRange(lost.FromTxid); lost.FromTxid <= stored.Compacted.Txid &&
-			(!isKnown || known.ToTxid < min(lost.ToTxid, stored.Compacted.Txid)) {
+		if known, isKnown := stored.FindLostRange(lost.FromTxid); lost.FromTxid <= lastTxid && (!isKnown || known.ToTxid < min(lost.ToTxid, lastTxid)) {
 			return false, nil
 		}
 	}
-	if stored.Compacted.Txid < oldest.Txid {
+	if lastTxid < oldest.Txid {
 		return true, nil
 	}
-	retained := *next
-	retained.Horizon = manifest.Horizon{}
-	position, err := restore.NewFixedReader(s.target, &retained, nil).Resolve(ctx, chain.AtTxid(stored.Compacted.Txid))
+	// A later history has the txid under another time.
+	if slices.ContainsFunc(tail.Pieces, func(piece stream.Piece) bool {
+		return piece.LastTxid == next.Compacted.Txid && piece.LastTime == next.Compacted.Time
+	}) {
+		return true, nil
+	}
+	expected, err := s.resolveTxid(ctx, stored, tail, lastTxid)
+	var position chain.Position
+	if err == nil {
+		position, err = s.resolveTxid(ctx, next, nil, lastTxid)
+	}
 	if failure.IsDamage(err) {
 		return false, nil
 	}
-	return position == stored.Compacted, err
+	return position == expected, err
+}
+
+// resolveTxid ignores the horizon of m.
+func (s *tenantSync) resolveTxid(ctx context.Context, m *manifest.Manifest, tail *stream.Tail, txid chain.Txid) (chain.Position, error) {
+	retained := *m
+	retained.Horizon = manifest.Horizon{}
+	return restore.NewFixedReader(s.target, &retained, tail).Resolve(ctx, chain.AtTxid(txid))
 }
 
 // OpenBranch returns a view of store, for reading only, in which the branch with revision is the manifest of id.

@@ -51,7 +51,21 @@ func CopyExact(ctx context.Context, source, target objectstore.Store) (CopyRepor
 			return exact.getReport(), err
 		}
 	}
-	return exact.getReport(), nil
+	return exact.getReport(), exact.deleteMirroredStreams(ctx)
+}
+
+// deleteMirroredStreams keeps them all if the source has lost a tenant, whose mirrored manifest stays.
+func (c exactCopy) deleteMirroredStreams(ctx context.Context) error {
+	for key := range c.existing {
+		if layout.Manifest.Matches(key) && c.manifestsByKey[key] == nil {
+			return nil
+		}
+	}
+	replaced, err := garbage.ProveMirroredStreamsReplaced(ctx, c.target, clusterrecord.StateMirror)
+	if err != nil {
+		return err
+	}
+	return deletion.Delete(ctx, c.target, replaced)
 }
 
 type exactCopy struct {

@@ -12,7 +12,6 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
-	"bilberry.dev/bilberry/internal/store/clusterrecord"
 )
 
 const (
@@ -23,11 +22,14 @@ const (
 // Follow keeps the target current until ctx ends or it returns ErrEnded. It outlasts outages of either store and
 // a frozen source. A tenant with a long copy delays no other: each listing starts the tenants that are not running.
 func (m *Mirror) Follow(ctx context.Context) error {
-	if source, err := clusterrecord.Read(ctx, m.source); err == nil && source.State == clusterrecord.StateMirror {
+	if m.isSourceMirror {
 		return failure.Errorf(failure.InvalidRequest, "the source is itself a mirror, which announces no changes; copy it with --once")
 	}
 	var attempts sync.WaitGroup
 	defer attempts.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	attempts.Go(func() { m.followStreams(ctx) })
 	slots := semaphore.NewWeighted(tenantConcurrency)
 	for lastFullPass := (time.Time{}); ; {
 		isFull := time.Since(lastFullPass) >= fullPassInterval

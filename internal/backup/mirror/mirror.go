@@ -1,4 +1,4 @@
-// Package mirror keeps the compacted state of a cluster in a second store. It runs outside the nodes, and has no
+// Package mirror keeps the published state of a cluster in a second store. It runs outside the nodes, and has no
 // state of its own: a process can be killed, paused or duplicated at any time. docs/mirror.md gives its guarantees.
 package mirror
 
@@ -14,10 +14,10 @@ import (
 	"sync"
 	"time"
 
+	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/base/progress"
-	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/clusterrecord"
 	"bilberry.dev/bilberry/internal/store/layout"
@@ -51,7 +51,7 @@ type State string
 const (
 	// StateCurrent has the source's compacted state.
 	StateCurrent State = "current"
-	// StateWaiting needs another tenant to be mirrored first, as a fork does until its point is compacted.
+	// StateWaiting needs another tenant to be mirrored first, as a fork does until its point is mirrored.
 	StateWaiting State = "waiting"
 	// StateSourceBehind is kept as it is, because the source has lost or rolled back the tenant's manifest.
 	StateSourceBehind State = "source_behind"
@@ -116,14 +116,17 @@ type Mirror struct {
 	record  clusterrecord.Record
 	options Options
 	copier  *copier
+	// isSourceMirror is set in a drill.
+	isSourceMirror bool
 
 	mutex       sync.Mutex
 	statuses    map[chain.TenantID]*tenantStatus
 	updateCount int64
 	// listedAt is the start of the last listing that succeeded, or of the process.
 	listedAt time.Time
-	// closures has the reads of streams since then, which their tenants share.
-	closures map[chain.StreamID]func() (stream.Closure, error)
+	// tails has the reads of the target's indexes since then, which their tenants share.
+	tails   *restore.MirrorTails
+	streams map[chain.StreamID]*streamStatus
 }
 
 // New makes target a mirror of source if it is empty, and refuses any other bucket than that mirror.
@@ -139,15 +142,24 @@ func New(ctx context.Context, source, target objectstore.Store, options Options)
 	if err := checkRequirements(ctx, target); err != nil {
 		return nil, err
 	}
+	original, err := clusterrecord.Read(ctx, source)
+	if err != nil && !clusterrecord.IsLost(err) {
+		return nil, fmt.Errorf("source: %w", err)
+	}
 	options.Grace = cmp.Or(options.Grace, DefaultGrace)
 	return &Mirror{
 		source: source, target: guarded, record: record, options: options, copier: newCopier(source, guarded),
-		statuses: map[chain.TenantID]*tenantStatus{}, listedAt: time.Now(),
+		statuses: map[chain.TenantID]*tenantStatus{}, streams: map[chain.StreamID]*streamStatus{}, listedAt: time.Now(),
+		isSourceMirror: original.State == clusterrecord.StateMirror,
 	}, nil
 }
 
 // RunPass compares every tenant of either store, and mirrors what differs. The failure of a tenant is only in the Report.
 func (m *Mirror) RunPass(ctx context.Context) (Report, error) {
+	// Streams are first, because they drop only the pieces that the manifests have by then.
+	if err := m.syncStreams(ctx); err != nil {
+		return m.GetReport(), err
+	}
 	ids, err := m.listDueTenants(ctx, true)
 	for err == nil && len(ids) > 0 {
 		if err = parallel.ForEach(ctx, ids, tenantConcurrency, m.syncTenant); err != nil {
@@ -210,7 +222,7 @@ func (m *Mirror) listDueTenants(ctx context.Context, isFull bool) ([]chain.Tenan
 			m.statuses[id] = &tenantStatus{TenantReport: TenantReport{ID: id}}
 		}
 	}
-	m.listedAt, m.closures = startTime, map[chain.StreamID]func() (stream.Closure, error){}
+	m.listedAt, m.tails = startTime, restore.NewMirrorTails(m.target)
 	m.mutex.Unlock()
 	return m.selectTenants(func(status *tenantStatus) bool {
 		return status.noteWitness(etags[status.ID], startTime) || isFull
@@ -226,7 +238,7 @@ func (s *tenantStatus) noteWitness(etag string, listedAt time.Time) (isDue bool)
 	if s.outdatedSince.IsZero() {
 		s.outdatedSince = listedAt
 	}
-	// A fork waits minutes for the compaction of its point, so its attempts become rarer.
+	// A fork may wait minutes for the copy of its source, so its attempts become rarer.
 	return isChanged || listedAt.Sub(s.attemptedAt) >= min(listedAt.Sub(s.outdatedSince)/4, maxRetryInterval)
 }
 
@@ -242,14 +254,10 @@ func (m *Mirror) selectTenants(isSelected func(*tenantStatus) bool) (ids []chain
 	return ids
 }
 
-func (m *Mirror) readClosure(ctx context.Context, id chain.StreamID) (stream.Closure, error) {
+func (m *Mirror) getTails() *restore.MirrorTails {
 	m.mutex.Lock()
-	if m.closures[id] == nil {
-		m.closures[id] = sync.OnceValues(func() (stream.Closure, error) { return stream.ReadClosure(ctx, m.source, id) })
-	}
-	read := m.closures[id]
-	m.mutex.Unlock()
-	return read()
+	defer m.mutex.Unlock()
+	return m.tails
 }
 
 func listWitnessETags(ctx context.Context, store objectstore.Store) (map[chain.TenantID]string, error) {
@@ -282,7 +290,7 @@ func (m *Mirror) GetReport() Report {
 	return report
 }
 
-// GetLag returns for how long the oldest change of a manifest may have been missing from the target.
+// GetLag returns for how long the oldest pack or change of a manifest may have been missing from the target.
 func (m *Mirror) GetLag() time.Duration {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -290,6 +298,11 @@ func (m *Mirror) GetLag() time.Duration {
 	for _, status := range m.statuses {
 		if !status.outdatedSince.IsZero() {
 			lag = max(lag, time.Since(status.outdatedSince))
+		}
+	}
+	for _, status := range m.streams {
+		if !status.copiedAt.IsZero() {
+			lag = max(lag, time.Since(status.copiedAt))
 		}
 	}
 	return lag

@@ -10,6 +10,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/register"
@@ -193,17 +194,17 @@ func (s *tenantSync) prepareStoredManifest(ctx context.Context) error {
 // buildNextManifest returns the compacted state of the source's manifest.
 func (s *tenantSync) buildNextManifest(ctx context.Context) (next *manifest.Manifest, err error) {
 	next = s.original.Manifest.Clone()
-	closure, err := s.readClosure(ctx, next.Owner.Stream)
-	if err != nil {
-		return nil, fmt.Errorf("source: %w", err)
+	// The next commit may have the same time as the last compacted one.
+	closedTime, streams := next.Compacted.Time-1, []chain.StreamID(nil)
+	for _, owner := range append(next.FormerOwners, next.Owner) {
+		streams = append(streams, owner.Stream)
 	}
-	closedTime := closure.FindClosedTime(s.id, next.Compacted)
-	if s.original.Manifest.Mirror != nil {
-		closedTime = next.Owner.ClosedTime
+	if next.Mirror != nil {
+		closedTime, streams = next.Owner.ClosedTime, next.Mirror.Streams
 	}
 	next.EndHistoryAt(next.Compacted, closedTime)
 	next.IsWitnessed, next.Garbage = false, nil
-	next.Mirror = &manifest.MirrorState{StoreEpoch: s.record.StoreEpoch, Source: s.original.GetVersion()}
+	next.Mirror = &manifest.MirrorState{StoreEpoch: s.record.StoreEpoch, Source: s.original.GetVersion(), Streams: slices.Compact(streams)}
 	if next.UncertainTimes, err = timerecord.ReadRanges(ctx, s.source, s.id, next.UncertainTimes...); err != nil {
 		return nil, fmt.Errorf("source: %w", err)
 	}
@@ -240,7 +241,13 @@ func (s *tenantSync) checkBaseIsMirrored(ctx context.Context, next *manifest.Man
 		return nil
 	}
 	source, err := readStoredManifest(ctx, s.target, parent.Tenant)
-	if err == nil && (!source.hasState() || source.Compacted.Txid < parent.Txid || !source.HasPin(s.id, parent.Txid)) {
+	isMirrored := err == nil && source.hasState() && source.HasPin(s.id, parent.Txid)
+	if isMirrored && source.Compacted.Txid < parent.Txid {
+		var tail stream.Tail
+		tail, err = s.getTails().ReadTail(ctx, source.Manifest)
+		isMirrored = tail.Head.Txid >= parent.Txid
+	}
+	if err == nil && !isMirrored {
 		return newStateError(StateWaiting, "it is a fork of txid %d of tenant %q, which is not mirrored yet", parent.Txid, parent.TenantName)
 	}
 	return err

@@ -64,8 +64,7 @@ func (v *view) loadTail(ctx context.Context) (*tail, error) {
 func (v *view) readTail(ctx context.Context) (*tail, error) {
 	m := v.manifest
 	if m.Mirror != nil {
-		head := m.FindHead(manifest.StreamEnd{})
-		return &tail{head: head.Position, closedTime: head.ClosedTime}, nil
+		return v.readMirrorTail(ctx)
 	}
 	localTime, storeTime := v.readClocks()
 	var streamTail stream.Tail

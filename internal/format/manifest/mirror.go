@@ -6,12 +6,14 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 )
 
-// MirrorState marks a manifest that `store mirror` has written. No stream continues such a manifest.
+// MirrorState marks a manifest that `store mirror` has written. Only mirrored pieces continue such a manifest.
 type MirrorState struct {
 	// StoreEpoch is that of the source's cluster record. A process of an earlier epoch does not replace the manifest.
 	StoreEpoch uint64 `json:"store_epoch"`
 	// Source is the version of the source's manifest. It is zero in a fence, which precedes a tenant's first copy.
 	Source Version `json:"source,omitzero"`
+	// Streams, oldest owner first, are those whose mirrored pieces may continue the manifest.
+	Streams []chain.StreamID `json:"streams,omitempty"`
 	// Branches, oldest first, are former mirrored manifests with points that the source has lost.
 	Branches []Branch `json:"branches,omitempty"`
 }

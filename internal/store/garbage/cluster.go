@@ -18,7 +18,7 @@ import (
 func ProveNodesReplaced(ctx context.Context, store objectstore.Store, keptNode string) (deletion.Proof, error) {
 	var keys []string
 	for _, kind := range layout.Kinds {
-		if !kind.AllowsDeletion(layout.DeleteWithCluster) {
+		if !kind.AllowsDeletion(layout.DeleteWithCluster) || kind == layout.MirrorIndex || kind == layout.MirrorData {
 			continue
 		}
 		for listed, err := range ListKeys(ctx, store, kind.FormatKey(), batchSize) {

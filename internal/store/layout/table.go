@@ -29,6 +29,8 @@ var (
 	StopMarker        = &Kind{"stop_marker", "writer-stops/*", "", Replaceable, CopyEvidence, DeleteWithCluster, nil}
 	MoveMarker        = &Kind{"move_marker", "store-moves/*/*", "", Replaceable, NotCopied, DeleteWithCluster, nil}
 	MirrorBranch      = &Kind{"mirror_branch", "mirror-branches/*/*", "BBRG", Immutable, NotCopied, DeleteUnreferenced, nil}
+	MirrorIndex       = &Kind{"mirror_index", "mirror-streams/*/*/index", "BBMI", Register, NotCopied, DeleteWithCluster, nil}
+	MirrorData        = &Kind{"mirror_data", "mirror-streams/*/*/data/*", "BBLK", Immutable, NotCopied, DeleteUnreferenced | DeleteWithCluster, nil}
 	ClusterRecord     = &Kind{"cluster_record", "cluster", "", Register, NotCopied, DeleteNever, nil}
 	ClusterAnchor     = &Kind{"cluster_anchor", "cluster-anchor.*", "", Immutable, NotCopied, DeleteNever, nil}
 	Probe             = &Kind{"probe", "probes/*", "", Replaceable, NotCopied, DeleteAnytime | DeleteAged, nil}
@@ -39,5 +41,5 @@ var Kinds = []*Kind{
 	Segment, Snapshot, Archive, Pack, StreamSegment, Manifest, StreamIndex, TimeRecord,
 	TimeFallback, TimeWitness, FallbackBound, VersionBound, ManifestWitness, OwnershipMarker, AbandonmentMarker,
 	CollectionMarker, NameBinding, FormerName, NameMarker, NameHolder, ReservedName, ForkEntry,
-	NodeRecord, Attempt, StopMarker, MoveMarker, MirrorBranch, ClusterRecord, ClusterAnchor, Probe,
+	NodeRecord, Attempt, StopMarker, MoveMarker, MirrorBranch, MirrorIndex, MirrorData, ClusterRecord, ClusterAnchor, Probe,
 }

@@ -1,0 +1,146 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"sync"
+	"time"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/base/parallel"
+	"bilberry.dev/bilberry/internal/format/mirrorindex"
+	"bilberry.dev/bilberry/internal/format/pack"
+	"bilberry.dev/bilberry/internal/log/stream"
+	"bilberry.dev/bilberry/internal/store/layout"
+	"bilberry.dev/bilberry/internal/store/register"
+)
+
+const (
+	// roundInterval trades the commits that a disaster loses against three PUTs for each stream.
+	roundInterval     = 10 * time.Second
+	streamConcurrency = 16
+)
+
+// streamStatus is what a process remembers of a stream, only to save requests and to report.
+type streamStatus struct {
+	id chain.StreamID
+	// directories has the packs above the mark of the source's index.
+	directories map[mirrorindex.Cursor]*pack.Pack
+	sweptAt     time.Time
+	// isFinished is set once the stream is abandoned, and the target has nothing of it.
+	isFinished bool
+	// copiedAt is the start of the last round that succeeded, or zero once isFinished is set. It needs Mirror.mutex.
+	copiedAt time.Time
+}
+
+func (s Shard) hasStream(id chain.StreamID) bool {
+	return s.Count == 0 || chain.HashBytes([]byte(id.Node)).Lo%uint64(s.Count) == uint64(s.Index)
+}
+
+// listStreams returns the streams of the shard. The target's have pieces to delete, also if the source has lost them.
+func (m *Mirror) listStreams(ctx context.Context, includesTarget bool) (statuses []*streamStatus, _ error) {
+	startTime, ids := time.Now(), map[chain.StreamID]bool{}
+	for id, err := range stream.ListStreams(ctx, m.source) {
+		if err != nil {
+			return nil, fmt.Errorf("list the source's streams: %w", err)
+		}
+		ids[id] = true
+	}
+	if mirrored := m.target.Store; includesTarget {
+		if m.isSourceMirror {
+			mirrored = m.source
+		}
+		for object, err := range mirrored.List(ctx, layout.MirrorIndex.FormatKey(), "") {
+			if err != nil {
+				return nil, fmt.Errorf("list the mirrored streams: %w", err)
+			}
+			if id, isStream := stream.ParseStreamOfKey(strings.TrimPrefix(object.Key, "mirror-")); isStream {
+				ids[id] = true
+			}
+		}
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for id := range ids {
+		if !m.options.Shard.hasStream(id) {
+			continue
+		}
+		if m.streams[id] == nil {
+			m.streams[id] = &streamStatus{id: id, directories: map[mirrorindex.Cursor]*pack.Pack{}, copiedAt: startTime}
+		}
+		statuses = append(statuses, m.streams[id])
+	}
+	return statuses, nil
+}
+
+// syncStream makes one round. No other one may run on status.
+func (m *Mirror) syncStream(ctx context.Context, status *streamStatus) (err error) {
+	startTime := time.Now()
+	var round *streamSync
+	for range maxAttemptCount {
+		round = &streamSync{Mirror: m, streamStatus: status}
+		if err = round.run(ctx); !errors.Is(err, register.ErrConflict) {
+			break
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("mirror stream %s: %w", status.id, err)
+	}
+	if round.skipped != nil {
+		slog.Warn("the source lacks a piece, so its tenant is mirrored from its next compaction", "stream", status.id.String(), "error", round.skipped)
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if status.copiedAt = startTime; status.isFinished {
+		status.copiedAt = time.Time{}
+	}
+	return nil
+}
+
+// syncStreams makes one round on each stream.
+func (m *Mirror) syncStreams(ctx context.Context) error {
+	statuses, err := m.listStreams(ctx, true)
+	if err != nil {
+		return err
+	}
+	return parallel.ForEach(ctx, statuses, streamConcurrency, m.syncStream)
+}
+
+// followStreams runs until ctx ends. A stream with a long copy delays no other.
+func (m *Mirror) followStreams(ctx context.Context) {
+	var followers sync.WaitGroup
+	defer followers.Wait()
+	isFollowed := map[*streamStatus]bool{}
+	for isTargetListed := false; ; {
+		statuses, err := m.listStreams(ctx, !isTargetListed)
+		if isTargetListed = isTargetListed || err == nil; err != nil && ctx.Err() == nil {
+			slog.Warn("the mirror cannot look for streams, and tries again", "error", err)
+		}
+		for _, status := range statuses {
+			if !isFollowed[status] {
+				isFollowed[status] = true
+				followers.Go(func() { m.followStream(ctx, status) })
+			}
+		}
+		if !contextutil.Sleep(ctx, roundInterval) {
+			return
+		}
+	}
+}
+
+func (m *Mirror) followStream(ctx context.Context, status *streamStatus) {
+	for !status.isFinished {
+		nextTime := time.Now().Add(roundInterval)
+		if err := m.syncStream(ctx, status); err != nil && ctx.Err() == nil {
+			slog.Warn("the mirror cannot copy packs, and tries again", "error", err)
+			nextTime = time.Now().Add(listingInterval)
+		}
+		if !contextutil.Sleep(ctx, time.Until(nextTime)) {
+			return
+		}
+	}
+}
