@@ -132,7 +132,7 @@ func findMirrorFailure(report mirror.Report) error {
 		return failure.Errorf(failure.Unavailable, "%s could not be mirrored", formatCount(count, "tenant"))
 	}
 	if count := report.CountTenants(mirror.StateSourceBehind); count > 0 {
-		return failure.Errorf(failure.Conflict, "the source has lost the latest manifest of %s, which the mirror keeps", formatCount(count, "tenant"))
+		return failure.Errorf(failure.Conflict, "the source has lost the latest manifest of %s, which the mirror keeps; check the URL of --store", formatCount(count, "tenant"))
 	}
 	return nil
 }

@@ -235,10 +235,11 @@ func TestMirrorThatIsPausedAtAnyWriteChangesNoObjectOfARecoveredOrPromotedCluste
 	}
 }
 
-// checkUnreferencedAddition accepts what a delayed create-only request can add: a data object, or the fence of an unknown tenant.
+// checkUnreferencedAddition accepts what a delayed create-only request can add: a data object, the fence
+// of an unknown tenant, or the index of a mirrored stream, which only a mirrored manifest refers to.
 func checkUnreferencedAddition(key string, previous, current []byte) error {
 	kind, _ := layout.ClassifyKey(key)
-	if previous == nil && kind.CopyOrder == layout.CopyData {
+	if previous == nil && (kind.CopyOrder == layout.CopyData || kind == layout.MirrorData || kind == layout.MirrorIndex) {
 		return nil
 	}
 	if value, err := register.DecodeCopy(current); previous == nil && kind == layout.Manifest && err == nil {

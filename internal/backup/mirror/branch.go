@@ -36,7 +36,11 @@ func (s *tenantSync) keepFormerHistory(ctx context.Context, next *manifest.Manif
 	next.Mirror.Branches = slices.DeleteFunc(slices.Clone(s.stored.listBranches()), func(branch manifest.Branch) bool {
 		return branch.Last.Time < next.Horizon.Time && branch.Last.Txid < next.OldestBase().Txid
 	})
-	tail, err := s.getTails().ReadTail(ctx, s.stored.Manifest)
+	tails := s.getTails()
+	if len(next.Lost) > 0 {
+		tails = restore.NewMirrorTails(s.target) // The latest pieces may be the only copy of what the source has lost.
+	}
+	tail, err := tails.ReadTail(ctx, s.stored.Manifest)
 	if err != nil {
 		return err
 	}

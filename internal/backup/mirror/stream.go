@@ -187,8 +187,8 @@ func listAttachments(tenant pack.Tenant) []pack.Attachment {
 func (s *streamSync) copyListedPieces(ctx context.Context) error {
 	pieces := map[pack.ID][]sourcePiece{}
 	for id, tenant := range s.original.Tenants {
+		var slot pack.ID // A segment follows the tenant's previous piece.
 		for _, attachment := range listAttachments(tenant) {
-			var slot pack.ID // A segment follows the tenant's previous piece.
 			for _, listed := range attachment.Pieces {
 				if piece := (sourcePiece{listed, id, attachment.OwnershipEpoch}); !s.hasPiece(piece) {
 					if listed.Segment == nil {

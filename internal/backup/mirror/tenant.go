@@ -156,6 +156,8 @@ func (s *tenantSync) readOriginal(ctx context.Context) (hasSource bool, err erro
 	switch {
 	case isAbsent && s.stored.hasState():
 		return false, newStateError(StateSourceBehind, "the source has no manifest")
+	case isAbsent && err == nil && s.original.Manifest.Mirror != nil && s.stored.Manifest == nil:
+		return false, s.prepareStoredManifest(ctx) // A drill reports the tenants that its mirror still lacks.
 	case isAbsent:
 		return false, nil
 	case err != nil:

@@ -6,12 +6,14 @@ import (
 	"math"
 	"slices"
 
+	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/backup/verify"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/segment"
+	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/timerecord"
 )
@@ -24,6 +26,8 @@ type chainPlan struct {
 	// sizes is the listing of the tenant's objects.
 	sizes   map[string]int64
 	sources transactionSources
+	// mirrored has pieces only in a mirror.
+	mirrored stream.Tail
 	// runs has, by first txid, what replaces each segment of manifest that has no objects.
 	runs map[chain.Txid]run
 	// restorable has the txids that have a path. last is the last of them.
@@ -35,14 +39,17 @@ type chainPlan struct {
 	partial []segment.Ref
 }
 
-func (r *recovery) planChain(ctx context.Context, t *tenant) (err error) {
+func (r *recovery) planChain(ctx context.Context, t *tenant, tails *restore.MirrorTails) (err error) {
 	m := t.next
 	plan := &chainPlan{store: r.store, manifest: m, runs: map[chain.Txid]run{}, last: m.Compacted}
 	if m.IsTombstone() {
 		t.chain = plan
 		return nil
 	}
-	plan.sources = r.listSources(m)
+	if plan.mirrored, err = tails.ReadTail(ctx, m); err != nil {
+		return err
+	}
+	plan.sources = r.listSources(m, plan.mirrored.Pieces)
 	if err := plan.listObjects(ctx); err != nil {
 		return err
 	}
@@ -93,10 +100,12 @@ func (r *recovery) truncateManifest(ctx context.Context, plan *chainPlan) (err e
 		closedTime = max(closedTime, r.closures[id].FindClosedTime(m.Tenant, last))
 		m.UncertainTimes = clock.MergeRanges(m.UncertainTimes, r.remains[id].UncertainTimes[m.Tenant])
 	}
-	if m.Mirror == nil {
-		if m.UncertainTimes, err = timerecord.ReadRanges(ctx, r.store, m.Tenant, m.UncertainTimes...); err != nil {
-			return err
+	if m.Mirror != nil {
+		if m.AddUncertainTimes(plan.mirrored.UncertainTimes); plan.mirrored.Head == last {
+			closedTime = max(closedTime, plan.mirrored.ClosedTime)
 		}
+	} else if m.UncertainTimes, err = timerecord.ReadRanges(ctx, r.store, m.Tenant, m.UncertainTimes...); err != nil {
+		return err
 	}
 	if last.Txid < m.Compacted.Txid {
 		m.Garbage = nil // It may have the last copy of later transactions, which the orphan sweep keeps.

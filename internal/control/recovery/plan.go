@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/parallel"
@@ -128,6 +129,7 @@ func (r *recovery) readTenant(ctx context.Context, t *tenant) (err error) {
 // planChains plans each fork after its source, whose plan shows whether the fork's base restores.
 func (r *recovery) planChains(ctx context.Context) error {
 	remaining := slices.DeleteFunc(r.listTenants(), func(t *tenant) bool { return t.next == nil })
+	tails := restore.NewMirrorTails(r.store)
 	for len(remaining) > 0 {
 		var ready, waiting []*tenant
 		for _, t := range remaining {
@@ -141,7 +143,8 @@ func (r *recovery) planChains(ctx context.Context) error {
 		if len(ready) == 0 {
 			return failure.Errorf(failure.ObjectCorrupt, "tenant %s is its own ancestor", waiting[0].id)
 		}
-		if err := parallel.ForEach(ctx, ready, concurrency, r.planChain); err != nil {
+		err := parallel.ForEach(ctx, ready, concurrency, func(ctx context.Context, t *tenant) error { return r.planChain(ctx, t, tails) })
+		if err != nil {
 			return err
 		}
 		remaining = waiting

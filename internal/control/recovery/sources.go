@@ -38,8 +38,8 @@ type run struct {
 	pieces         []stream.Piece
 }
 
-func (r *recovery) listSources(m *manifest.Manifest) transactionSources {
-	sources := transactionSources{store: r.store, tenant: m.Tenant}
+func (r *recovery) listSources(m *manifest.Manifest, mirrored []stream.Piece) transactionSources {
+	sources := transactionSources{store: r.store, tenant: m.Tenant, pieces: mirrored}
 	for _, id := range r.formerStreams {
 		sources.pieces = append(sources.pieces, r.remains[id].Pieces[m.Tenant]...)
 		sources.missing = append(sources.missing, r.remains[id].MissingPieces[m.Tenant]...)
@@ -106,8 +106,7 @@ func (s transactionSources) readReplacedLayer(ctx context.Context, ref segment.R
 
 // newPieceReader reads the pieces of source as the tail of a tenant that is compacted through its start.
 func (s transactionSources) newPieceReader(source run) *restore.Reader {
-	uncompacted := &manifest.Manifest{Tenant: s.tenant, Compacted: source.previous, Owner: manifest.Ownership{Start: source.previous}}
-	return restore.NewFixedReader(s.store, uncompacted, &stream.Tail{Found: true, Attached: true, Pieces: source.pieces})
+	return restore.NewPieceReader(s.store, s.tenant, source.previous, source.pieces)
 }
 
 // writeRun stores source as segments, which it has read back.
