@@ -43,6 +43,10 @@ func TestCopyDuringACompactionContinuesFromItsPacksAndKeepsThem(t *testing.T) {
 	report := f.recoverTarget()
 	require.Equal(t, lastMerged.Txid, findTenant(report, merged).LastTxid)
 	require.Equal(t, lastSnapshotted.Txid, findTenant(report, snapshotted).LastTxid)
+	stored, err := catalog.ReadManifest(t.Context(), f.openTarget(), merged)
+	require.NoError(t, err)
+	require.Len(t, stored.Manifest.Lost, 1)
+	assert.Equal(t, lastMerged.Txid+1, stored.Manifest.Lost[0].FromTxid)
 	f.startRecoveredCluster(1, map[string]string{"gc_grace": "1s"})
 	for _, tenant := range report.Tenants {
 		f.requireExactPrefix(tenant)

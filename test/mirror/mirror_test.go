@@ -26,7 +26,7 @@ import (
 	"bilberry.dev/bilberry/internal/tools/emulator/emulatortest"
 )
 
-func TestMirrorRestoresTheCompactedStateAndRefusesLaterPoints(t *testing.T) {
+func TestMirrorRestoresThePublishedStateAndRefusesLaterPoints(t *testing.T) {
 	f := startFixture(t, devcluster.Options{NodeCount: 1})
 	f.createTenant("shop")
 	earlier, compacted := f.insertRows("shop", 2), f.insertRows("shop", 2)
@@ -35,21 +35,24 @@ func TestMirrorRestoresTheCompactedStateAndRefusesLaterPoints(t *testing.T) {
 	f.requireSuccess(f.admin.SyncTenant(t.Context(), "shop"))
 
 	require.Empty(t, f.mirrorOnce().Tenants)
-	f.requireRestore(compacted, "shop")
+	later := f.insertRows("shop", 1)
+	f.requireRestore(uncompacted, "shop")
+	f.requireRestore(uncompacted, "shop", selectTime(uncompacted.Timestamp)...)
+	f.requireRestore(compacted, "shop", selectTxid(compacted)...)
 	f.requireRestore(earlier, "shop", selectTxid(earlier)...)
 	f.requireRestore(earlier, "shop", selectTime(earlier.Timestamp)...)
-	for _, point := range [][]string{selectTxid(uncompacted), selectTime(uncompacted.Timestamp), selectTime(time.Now())} {
+	for _, point := range [][]string{selectTxid(later), selectTime(later.Timestamp), selectTime(time.Now())} {
 		_, err := f.restoreFrom(f.target, "shop", point...)
 		requireCode(t, failure.NotBackedUp, err)
 	}
 	output, err := f.newCommand(f.target, "sql", "shop", "SELECT 'rows: ' || count(*) FROM items").CombinedOutput()
 	require.NoError(t, err, "%s", output)
-	assert.Contains(t, string(output), "rows: 4")
-	assert.Zero(t, f.mirrorOnce().CopiedObjectCount)
+	assert.Contains(t, string(output), "rows: 5")
 
 	f.compactTenants("shop")
 	f.mirrorOnce()
-	f.requireRestore(uncompacted, "shop", selectTime(uncompacted.Timestamp)...)
+	f.requireRestore(later, "shop", selectTime(later.Timestamp)...)
+	assert.Zero(t, f.mirrorOnce().CopiedObjectCount)
 }
 
 func TestForkIsMirroredOnlyAfterItsPoint(t *testing.T) {
@@ -59,15 +62,15 @@ func TestForkIsMirroredOnlyAfterItsPoint(t *testing.T) {
 	fork := f.forkTenant("shop", "preview", "1h")
 	requireCode(t, failure.NotFound, runCommand(f.newCommand(f.target, "tenant", "list"), new(any)))
 
-	report := f.mirrorOnce()
+	report, err := runPass(t.Context(), hiddenKeyStore{f.openSource(), layout.StreamIndex.Matches}, f.openTarget())
+	require.NoError(t, err)
 	require.Len(t, report.Tenants, 1)
 	assert.Equal(t, mirror.StateWaiting, report.Tenants[0].State)
-	_, err := f.restoreFrom(f.target, "preview")
+	_, err = f.restoreFrom(f.target, "preview")
 	requireCode(t, failure.TenantNotFound, err)
 	_, err = f.restoreFrom(f.target, formatID(fork))
 	requireCode(t, failure.NotBackedUp, err)
 
-	f.compactTenants("shop")
 	require.Empty(t, f.mirrorOnce().Tenants)
 	f.requireRestore(base, "preview")
 }
@@ -114,10 +117,10 @@ func (f *fixture) setSourceFaults(rules ...emulator.Rule) {
 func TestRevocationIsMirroredAheadOfAnObjectThatTheSourceHasLost(t *testing.T) {
 	f := startFixture(t, devcluster.Options{NodeCount: 1})
 	id := f.createTenant("shop")
-	mirrored := f.insertRows("shop", 1)
+	f.insertRows("shop", 1)
 	f.compactTenants("shop")
 	f.mirrorOnce()
-	f.insertRows("shop", 1)
+	mirrored := f.insertRows("shop", 1) // Its pack is intact.
 	f.compactTenants("shop")
 	f.requireSuccess(f.admin.RevokeTokens(t.Context(), "shop", adminapi.RevokeRequest{All: true}))
 	require.NoError(t, f.Nodes[0].Kill())

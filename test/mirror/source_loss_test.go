@@ -84,19 +84,13 @@ func TestSourceThatReusesTxidsAfterARollbackLeavesTheFormerHistoryAsABranch(t *t
 	f := startFixture(t, devcluster.Options{NodeCount: 1})
 	f.createTenant("shop")
 	f.compactTenants("shop")
-	node, store, nodeBackup, storeBackup := f.Nodes[0], f.Stores[0], t.TempDir(), t.TempDir()
-	runWhileStopped := func(change func()) {
-		require.NoError(t, errors.Join(node.Stop(), store.Stop()))
-		change()
-		require.NoError(t, errors.Join(store.Restart(t.Context()), node.Restart(t.Context())))
-	}
-	runWhileStopped(func() { require.NoError(t, errors.Join(node.CopyDisk(nodeBackup), store.CopyDisk(storeBackup))) })
+	rollBack := f.prepareRollback()
 	former := f.insertRows("shop", 3)
 	f.compactTenants("shop")
 	f.mirrorOnce()
 	mirrored := f.listETags(f.openTarget(), "tenants/")
 
-	runWhileStopped(func() { require.NoError(t, errors.Join(node.RestoreDisk(nodeBackup), store.RestoreDisk(storeBackup))) })
+	rollBack()
 	report, err := f.tryMirrorOnce()
 	requireCode(t, failure.Conflict, err)
 	require.Equal(t, 1, report.CountTenants(mirror.StateSourceBehind))

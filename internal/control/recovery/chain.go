@@ -110,6 +110,10 @@ func (r *recovery) truncateManifest(ctx context.Context, plan *chainPlan) (err e
 	if last.Txid < m.Compacted.Txid {
 		m.Garbage = nil // It may have the last copy of later transactions, which the orphan sweep keeps.
 	}
+	if len(plan.partial) > 0 {
+		// The mark of the segment that they replace would list their txids as lost.
+		m.Damaged = slices.DeleteFunc(m.Damaged, func(mark manifest.Damage) bool { return mark.Range.FromTxid >= plan.partial[0].FirstTxid })
+	}
 	m.EndHistoryAt(last, closedTime)
 	current := m.CurrentGeneration()
 	current.Segments = append(current.Segments, plan.partial...)
