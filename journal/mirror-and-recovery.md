@@ -37,7 +37,9 @@ While the source's `compacted` or version is behind, the mirror holds. Following
 - **Other tools' copies.** Leaving the tail in the former streams needs their indexes to match their packs, which a copy does not give. So recovery reads all pack directories, omits slots that may follow a seal, and compacts what continues each chain. These segments are its only upload of data. Each former index becomes an abandoned one of epoch 0, which covers no slot, so no pack is collected.
 - **Evidence.** The ownership epoch rises by 1,000,000, above any witness, marker or bound that is newer than its manifest.
 - **Listings.** It waits until a listing shows a probe written after its fence. That covers a listing that lags, not one that omits arbitrary keys.
-- **Not read.** A full restore of each tenant would take hours, so objects are checked by size. Archived generations are left to the audits.
+- **Not read.** A full restore of each tenant would take hours, so objects are checked by size.
+- **Archives.** They were first left to the audits. Under a load with many rewinds, `rclone sync` often left a copy without an archive that a manifest named: the report said `live`, and the tenant or its shared forks got no owner. Recovery now reads each archive, and moves the generations of an incomplete one back into the manifest. For a missing one it takes another version, or the generations of the other manifest copy or the witness, which a tool has fetched at another time.
+- **Names.** The newest tenant of a name first won even if it was deleted, so one node's fast clock could delete the live holder. A live tenant now wins; at worst a deletion during the copy is lost.
 
 A first version recorded former holders beside the bindings, and lost one when the stale binding still selected it. They now follow the bindings.
 

@@ -85,6 +85,23 @@ func TestCopyWithoutTheLatestVersionOfAnArchiveUsesTheEarlierOne(t *testing.T) {
 	assert.Equal(t, tenant, findTenant(f.recoverTarget(), id))
 }
 
+func TestCopyWithoutAnArchiveUsesTheGenerationsOfAnEarlierManifest(t *testing.T) {
+	f := startFixture(t, devcluster.Options{NodeCount: 1})
+	id := f.createTenant("shop")
+	last := f.insertRows("shop", 2)
+	f.requireSuccess(f.admin.SnapshotTenant(t.Context(), "shop"))
+	f.compactTenants("shop")
+	f.copyObjectsExcept("streams/")
+	f.writeNextArchive("shop", id)
+	f.copyObjects(register.CopyKeys(catalog.ManifestKey(id))[1:])
+	f.destroyCluster()
+
+	tenant := findTenant(f.recoverTarget(), id)
+	require.Equal(t, last.Txid, tenant.LastTxid)
+	f.startRecoveredCluster(1, nil)
+	f.requireExactPrefix(tenant)
+}
+
 func TestCopyWithoutAnArchiveOrItsObjectsHasATrueReport(t *testing.T) {
 	f := startFixture(t, devcluster.Options{NodeCount: 1})
 	withoutArchive, withoutBase, withoutSegment := f.createTenant("archive"), f.createTenant("base"), f.createTenant("segment")

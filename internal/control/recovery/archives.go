@@ -10,7 +10,9 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/layout"
 	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/store/register"
 )
 
 // checkArchives marks the archives that the copy lacks. If one after those has an unusable object or needs a substitute,
@@ -58,31 +60,53 @@ func markArchive(m *manifest.Manifest, archive manifest.Archive, code failure.Co
 	}
 }
 
-// readSubstitute returns the most generations of archive that another version of it has, or nil.
-// An owner extends its newest archive under new keys, so a copy may have only an earlier or a later version.
+// readSubstitute returns the most generations of archive that another object has, or nil. An owner extends its newest
+// archive under new keys, so a copy may have only another version of it, or a manifest that precedes it.
 func (p *chainPlan) readSubstitute(ctx context.Context, archive manifest.Archive) (longest []manifest.Generation, _ error) {
+	id := p.manifest.Tenant
+	keys := append(register.CopyKeys(catalog.ManifestKey(id)), layout.ManifestWitness.FormatKey(id))
 	for _, key := range slices.Sorted(maps.Keys(p.sizes)) {
-		if baseTxid, isArchive := catalog.ParseArchiveKey(p.manifest.Tenant, key); !isArchive || baseTxid != archive.Base.Txid {
-			continue
+		if baseTxid, isArchive := catalog.ParseArchiveKey(id, key); isArchive && baseTxid == archive.Base.Txid {
+			keys = append(keys, key)
 		}
-		var generations []manifest.Generation
-		_, err := objectstore.GetValidated(ctx, p.store, key, func(data []byte) (err error) {
-			generations, err = manifest.DecodeArchive(data)
-			return err
-		})
+	}
+	for _, key := range keys {
+		generations, err := p.readGenerations(ctx, key)
 		if failure.IsDamage(err) {
 			continue
 		} else if err != nil {
 			return nil, err
 		}
-		generations = slices.DeleteFunc(generations[:min(len(generations), archive.GenerationCount)], func(generation manifest.Generation) bool {
+		first := slices.IndexFunc(generations, func(generation manifest.Generation) bool { return generation.Base == archive.Base })
+		if first < 0 {
+			continue
+		}
+		generations = generations[first:min(len(generations), first+archive.GenerationCount)]
+		generations = slices.DeleteFunc(generations, func(generation manifest.Generation) bool {
 			return generation.End().Txid > archive.Last.Txid || p.manifest.FindGeneration(generation.ID) != nil
 		})
-		if len(generations) > len(longest) && generations[0].Base == archive.Base {
+		if len(generations) > len(longest) {
 			longest = generations
 		}
 	}
 	return longest, nil
+}
+
+// readGenerations returns the generations of the archive or the copy of the manifest at key.
+func (p *chainPlan) readGenerations(ctx context.Context, key string) (generations []manifest.Generation, err error) {
+	var stored *catalog.Stored
+	_, err = objectstore.GetValidated(ctx, p.store, key, func(data []byte) (err error) {
+		if layout.Archive.Matches(key) {
+			generations, err = manifest.DecodeArchive(data)
+		} else {
+			stored, err = catalog.DecodeManifestCopy(p.manifest.Tenant, data)
+		}
+		return err
+	})
+	if err != nil || stored == nil {
+		return generations, err
+	}
+	return catalog.ReadGenerations(ctx, p.store, stored.Manifest)
 }
 
 // hasArchivedPath reports whether the archives of m, which has some, restore txid.
