@@ -82,6 +82,37 @@ func TestFormerOwnerSkipsTheTxidsOfARemovedSuccessorAfterItHasSeenItsFailover(t 
 	})
 }
 
+func TestFormerOwnerSkipsTheTxidsOfASuccessorThatJoinedDuringItsPause(t *testing.T) {
+	runWithNodes(t, 5, func(f *fixture) {
+		f.createCompactedTenant()
+		resumeOwner := f.owner.Pause()
+		var refusedClaims []emulator.Rule
+		for _, machine := range f.Machines {
+			refusedClaims = append(refusedClaims,
+				emulator.Rule{Fault: emulator.FaultUnavailable, Client: machine.ID, Method: "PUT", KeyContains: "/manifest."})
+		}
+		require.NoError(f.t, f.Store.SetFaults(1, refusedClaims...))
+		successor := f.AddMachine()
+		f.waitUntilReady(successor)
+		otherNode := f.admin
+		f.admin = f.connect(successor)
+		require.Equal(f.t, successor, f.waitForFailover(f.owner))
+		f.admin = otherNode
+		require.NoError(f.t, f.Store.SetFaults(1))
+		f.requireRowCount(f.admin, 1)
+		f.insertRows(1)
+		f.requireSuccess(f.admin.SyncTenant(f.ctx, name))
+		time.Sleep(3 * time.Minute) // Every node learns of the successor, and none has the owner's index cached.
+		successor.KeepDown()
+		successor.Kill()
+		f.emptyBucket()
+		resumeOwner()
+		time.Sleep(20 * time.Second)
+		f.removeNode(successor)
+		f.requireContinuationAfterGap(1, 2)
+	})
+}
+
 func TestSourceOfAnUnconfirmedMoveDoesNotRewriteTheManifestOfARemovedTarget(t *testing.T) {
 	runWithNodes(t, 5, func(f *fixture) {
 		f.createCompactedTenant()

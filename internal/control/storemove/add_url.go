@@ -22,8 +22,7 @@ func AddURL(ctx context.Context, listed, added Bucket) (Report, error) {
 		return Report{}, err
 	}
 	if !stored.HasURL(listed.URL) {
-		return Report{}, failure.Errorf(failure.Conflict,
-			"the cluster record lists %q, not %s; name one of those with --store, or add --force if none is reachable", stored.URLs, listed.URL)
+		return Report{}, listed.newUnlistedError(stored.Record, "add --force if none is reachable")
 	}
 	// A replica of the bucket may receive writes in one direction.
 	if err := checkWriteIsVisible(ctx, listed, added); err != nil {

@@ -43,8 +43,14 @@ func (b Bucket) readOriginal(ctx context.Context) (clusterrecord.Stored, error) 
 		err = failure.Errorf(failure.NotFound, "%s has no cluster record; check the URL, or start a node of this release on it first", b.URL)
 	case observed.IsCopy():
 		err = failure.Errorf(failure.Conflict, "%s is a copy of %q; `bilberry cluster recover` makes it a new cluster", b.URL, observed.Stored.URLs)
+	case observed.Stored.State == clusterrecord.StateActive && !observed.Stored.Anchors.Matches(observed.Anchors):
+		err = failure.Errorf(failure.Conflict, "%s lacks its anchors. If it is not a copy, a node that has used it rewrites them", b.URL)
 	}
 	return observed.Stored, err
+}
+
+func (b Bucket) newUnlistedError(record clusterrecord.Record, alternative string) error {
+	return failure.Errorf(failure.Conflict, "the cluster record lists %q, not %s; name one of those with --store, or %s", record.URLs, b.URL, alternative)
 }
 
 // updateRecord swaps the record for the result of change, which is repeated while other writers come first.

@@ -74,6 +74,9 @@ func (p Promotion) readSource(ctx context.Context) (clusterrecord.Stored, error)
 		return source, err
 	case source.HasURL(p.Target.URL):
 		return source, failure.Errorf(failure.InvalidRequest, "the target %s is the source itself", p.Target.URL)
+	case len(source.URLs) > 0 && !source.HasURL(p.Source.URL):
+		// It may be a replica that has kept the anchors, whose retirement would leave the original active.
+		return source, p.Source.newUnlistedError(source.Record, "run `bilberry store add-url` first")
 	case source.State == clusterrecord.StateActive:
 		return source, checkNodesAreUpgraded(ctx, p.Source.Store)
 	case source.SuccessorURL == "":

@@ -90,7 +90,7 @@ func (w *recordWatch) checkOnce(ctx context.Context, applicant applicant, nodes 
 	stored := observed.Stored
 	switch {
 	case observed.IsLost && applicant.accepted == nil:
-		if err = checkBucketIsUnclaimed(ctx, w.store); err == nil {
+		if err = checkBucketIsUnclaimed(ctx, w.store, applicant); err == nil {
 			stored, err = clusterrecord.Activate(ctx, w.store, applicant.storeURL, stored, clusterrecord.NewRecord())
 		}
 	case observed.IsLost:
@@ -156,7 +156,7 @@ func (w *recordWatch) accept(record clusterrecord.Record) {
 }
 
 // checkBucketIsUnclaimed precedes the first record of a new cluster, or of one that an earlier release has run.
-func checkBucketIsUnclaimed(ctx context.Context, store objectstore.Store) error {
+func checkBucketIsUnclaimed(ctx context.Context, store objectstore.Store, applicant applicant) error {
 	moveMarkerPrefix := layout.MoveMarker.FormatKey()
 	for _, err := range store.List(ctx, moveMarkerPrefix, "") {
 		if err != nil {
@@ -165,11 +165,23 @@ func checkBucketIsUnclaimed(ctx context.Context, store objectstore.Store) error 
 		return newPermanentRefusal("nodes of an earlier release have left the bucket for a copy. Correct store_url, "+
 			"or delete the objects in %s if no cluster runs on that copy", store.BucketKey(moveMarkerPrefix))
 	}
-	if isRegistered, err := cluster.HasNodeOfRecordFormat(ctx, store); err != nil || !isRegistered {
+	const remedy = "but no cluster record. A node that has used it rewrites a lost record. If it is a copy, run `bilberry cluster recover`"
+	if isRegistered, err := cluster.HasNodeOfRecordFormat(ctx, store); err != nil {
+		return err
+	} else if isRegistered {
+		return &refusal{reason: "the bucket has nodes, " + remedy}
+	}
+	if nodes, err := cluster.ListNodeIDs(ctx, store); err != nil || len(nodes) > 0 || applicant.isUpgrading {
 		return err
 	}
-	return &refusal{reason: "the bucket has nodes, but no cluster record. A node that has used it rewrites a lost record. " +
-		"If it is a copy, run `bilberry cluster recover`"}
+	// An earlier release's bucket has nodes, and a new one has no tenants.
+	for _, err := range store.List(ctx, layout.Manifest.FormatKey(), "") {
+		if err != nil {
+			return err
+		}
+		return &refusal{reason: "the bucket has tenants, " + remedy}
+	}
+	return nil
 }
 
 // checkClusterRecord is the check of a node that has joined.

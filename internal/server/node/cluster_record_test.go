@@ -74,7 +74,11 @@ func TestNoDiskServesACloneAtAnotherURL(t *testing.T) {
 func TestNoDiskServesACopyThatLacksTheRecordOrItsAnchors(t *testing.T) {
 	network, node := startShopNode(t)
 	node.stop()
-	for problem, keys := range map[string][]string{"no cluster record": listRecordKeys(), "lost its anchors": listRecordKeys()[2:]} {
+	for problem, keys := range map[string][]string{
+		"has nodes, but no cluster record":   listRecordKeys(),
+		"has tenants, but no cluster record": append(listRecordKeys(), register.CopyKeys("nodes/node/index")...),
+		"lost its anchors":                   listRecordKeys()[2:],
+	} {
 		copied := network.copyStore(node.store)
 		require.NoError(t, copied.client.Delete(t.Context(), keys...))
 		empty := network.newNode("node", "empty", copied, 0)

@@ -250,7 +250,13 @@ func TestPromotionRefusesAWrongSourceOrTarget(t *testing.T) {
 	network, node := startShopNode(t)
 	node.stop()
 	source, objects := node.store, node.store.readObjects(t)
+	// A promotion of either would leave the original active beside the target.
+	ofReplica, lacksAnchors := newPromotion(source, network.newStore()), network.copyStore(source)
+	ofReplica.Source = network.cloneStore(source).asBucket("replica")
+	require.NoError(t, lacksAnchors.client.Delete(t.Context(), listRecordKeys()[2:]...))
 	for expected, promotion := range map[string]storemove.Promotion{
+		"name one of those":        ofReplica,
+		"lacks its anchors":        newPromotion(lacksAnchors, network.newStore()),
 		"has no cluster record":    newPromotion(network.newStore(), source),
 		"is a copy":                newPromotion(network.copyStore(source), network.newStore()),
 		"expected an empty bucket": newPromotion(source, source),

@@ -68,6 +68,7 @@ type Cluster struct {
 
 	options          Options
 	clientTransport  *http.Transport
+	startSupervisor  func(*Machine)
 	stopSupervisors  context.CancelFunc
 	storeClockOffset atomic.Int64
 	peerCallObserver atomic.Pointer[func(method string)]
@@ -88,14 +89,28 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	}
 	dial := c.Network.NewEndpoint(clientHost).Dial
 	c.clientTransport.DialContext = withDialTimeout(dial)
-	for index := range options.NodeCount {
-		c.Machines = append(c.Machines, c.newMachine(fmt.Sprintf("node-%d", index+1)))
-	}
 	ctx, c.stopSupervisors = context.WithCancel(ctx)
+	c.startSupervisor = func(machine *Machine) { c.goroutines.Go(func() { machine.superviseNode(ctx) }) }
+	for range options.NodeCount {
+		c.appendMachine()
+	}
 	for _, machine := range c.Machines {
-		c.goroutines.Go(func() { machine.superviseNode(ctx) })
+		c.startSupervisor(machine)
 	}
 	return c, nil
+}
+
+func (c *Cluster) appendMachine() *Machine {
+	machine := c.newMachine(fmt.Sprintf("node-%d", len(c.Machines)+1))
+	c.Machines = append(c.Machines, machine)
+	return machine
+}
+
+// AddMachine starts a machine with an empty disk. No other goroutine may read Machines meanwhile.
+func (c *Cluster) AddMachine() *Machine {
+	machine := c.appendMachine()
+	c.startSupervisor(machine)
+	return machine
 }
 
 // Close kills the nodes and closes the store. It reports whether the nodes' Run calls returned within timeout.
