@@ -15,7 +15,7 @@ A start-up majority does not help, since nodes 3 and 4 do not start. Seen from o
 
 What differs is still detected. A copy through the S3 API has other anchors. A clone that lacks what a node has published fails the check of its stream. A former peer that answers from the other store makes a starting node wait. The tests of the last two now run on clones.
 
-A running node reads the record every 10 s. If U is redirected to an ordinary copy in between, its conditional writes succeed there until then. Closing that would take a read after every pack; it was not built, and the assumption names the window.
+**Review.** The two executions hold. An earlier wording also covered a running node whose URL leads to an ordinary copy for up to 10 s. That was refuted, since the anchors differ at once, and [is fixed](cluster-record.md#found-by-the-tester). Two cases remain, which both look like a store that loses objects: a bucket without anchors, and packs that go to a copy if the redirect ends before the next index write. Their repair is that of any lost object.
 
 ## A4: the rest of n2103
 
@@ -27,3 +27,5 @@ Nodes 1 and 2 are each other's log replicas. From time T they reach neither the 
 No message reaches nodes 1 and 2 in either execution, so they acknowledge the same writes. The other nodes and the command see what they would see had the two machines been destroyed at T, when they must proceed (O11).
 
 `store promote` alone needs no such assumption: it refuses while a stream is unsealed. Once a cut-off node reaches the store, the seal fences it, or the retired record ends it within 10 s.
+
+**Review.** Not refuted. A node that reaches peers but not the store could see a later store epoch in their calls, but then somebody reaches it, and the operator can stop it. After `cluster recover`, reaching the original bucket ends nothing until that is retired, which the assumption now says. On five processes, two were paused together. `store promote` refused while they were only removed, and passed after `accept-loss`. Once resumed, both exited, and no acknowledged row was missing.

@@ -28,7 +28,8 @@ A node can open an epoch just after the freeze. It serves nothing there and seal
 |-|-|
 | Start | 2 GETs and 2 HEADs beside the read of the stream index, and again after the epoch opens: one more round trip |
 | Running | One HEAD in 10 s, in place of the GET of the move marker, and the full check every 5 minutes |
-| Commit, route, creation, fork | None. A route no longer waits after a pause, and a failover no longer reads two records. |
+| Change of a register | One HEAD of an anchor, beside the PUT of the second copy, and shared by concurrent changes |
+| Commit, route | None. A route no longer waits after a pause, and a failover no longer reads two records. |
 | Peer call | One header |
 
 400 new nodes that start within 2 s on an empty bucket, with 30 ms per request in simulated time:
@@ -46,9 +47,24 @@ One run of `TestRunbookMovesACluster` with `-moved-tenants 2000`: three nodes an
 
 The simulation runs promotions up to their commit point, compares the copy with the source 3 s later, and aborts. It also deletes the record. Without the wait for the nodes, 10 of 12 seeds failed. With it, 4 of 150 still did: `register.Overwrite` wrote revision 2 to an absent register, so the target preferred a witness that was one change behind. The tests with real processes had passed, because their witnesses were current. After that fix, 200 seeds with 220 checked promotions passed. No simulated node runs on the target.
 
+## Found by the tester
+
+**A redirected running node.** With three processes and a compaction every second, the URL was redirected to an ordinary copy. Before the next poll the nodes compacted there, which lets replicas release their logs. Back on the original, two of three tenants stayed down as rolled back. `sync` and revocations were acknowledged on the copy too.
+
+| Option | Result |
+|-|-|
+| A read after every write | A serial round trip in each pack, fork and creation. Not built. |
+| A read before a log is released | Leaves the acknowledgements and the rolled-back manifests. Not built. |
+| A HEAD of `cluster.0` | Misses a copy that was made in the second of the record's last change. Not built. |
+| A HEAD of an anchor beside the second copy of each register | Built, in about 35 lines. It starts after the first copy and the data are confirmed, so if it passes, the original has the change. It adds no serial round trip. |
+
+With it, three redirects under writes, forks, deletions and moves lost none of 2,403 acknowledged rows, and no tenant stayed down.
+
+**Two ways around the record.** `store promote` accepted a source at an unlisted URL or without anchors, so it could retire a replica and leave the original active. An empty disk founded a cluster on a copy that lacked `cluster.*` and `nodes/`, and served its tenants without a gap. Both are refused now.
+
 ## Limits
 
-- A node on an empty disk that starts in an emptied bucket before any running node has rewritten the record founds a new cluster. The running nodes then wait, and their error names the remedy.
+- A node on an empty disk that starts in an emptied bucket before any running node has rewritten the record founds a new cluster. The running nodes then wait, and their error names the remedy. It reads what it would read in a new bucket, and knows no peer. In a trial the remedy lost none of 246 acknowledged rows.
 - The last copy lists the whole bucket, so the pause grows with the number of objects.
 
 ## Lines

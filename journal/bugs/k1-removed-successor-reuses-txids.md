@@ -10,10 +10,10 @@
 
 - The owner has already seen its failover, and rewrites the abandoned index: that gets the loss too.
 - A node may claim from a cached index without the loss, so the rewrite waits for those caches, a minute at most.
-- The successor joined during the pause, and the owner has never heard of it: each reply lists the nodes that its sender knows. This one has no test.
+- The successor joined during the pause, and the owner has never heard of it: each reply lists the nodes that its sender knows.
 
 The source of a handoff with an unknown outcome has an open epoch, in which no loss can be recorded. It does not rewrite that manifest while any node is silent, and the tenant stays down with its files.
 
 **Cost:** A node that was removed long before also causes the gap. Exempting those that the owner knew as removed was rejected: the id may have been used again during the pause. A successor that had itself accepted a loss has txids beyond the gap; that is not covered.
 
-**Test:** `removed_successor_test.go` in `test/lifecycle`. Its three tests failed without their part of the fix.
+**Test:** `removed_successor_test.go` in `test/lifecycle`. Its four tests failed without their part of the fix.
