@@ -127,6 +127,7 @@ Reviews and runs: [Overload scenarios](overload-scenarios.md); [Safety review of
 
 ## Testing and measuring
 
+- [Scenarios that replay, and jobs that a test can pause](scenario-replay.md)
 - [How the benchmark measures](benchmark-method.md)
 - [Emulator storage and request rate](emulator-storage.md)
 - [One file system interface, and a disk in memory](file-system-seam.md)
