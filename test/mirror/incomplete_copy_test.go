@@ -148,3 +148,27 @@ func TestRecoveryKeepsALiveTenantWhoseNameHadAHolderWithALaterClock(t *testing.T
 	f.startRecoveredCluster(1, nil)
 	f.requireExactPrefix(findTenant(report, live))
 }
+
+func TestRecoveredClusterHasTheArchivedHistoryThatOnlyTheSourceHadLost(t *testing.T) {
+	f := startFixture(t, devcluster.Options{NodeCount: 1})
+	withoutArchive, withoutSegments := f.createTenant("archive"), f.createTenant("segments")
+	f.writeNextArchive("archive", withoutArchive)
+	f.writeNextArchive("segments", withoutSegments)
+	f.mirrorOnce()
+	require.NoError(t, f.openSource().Delete(t.Context(), slices.DeleteFunc(f.listSourceKeys(), func(key string) bool {
+		return !strings.HasPrefix(key, catalog.ArchivePrefix(withoutArchive)) && !strings.HasPrefix(key, layout.Segment.FormatKey(withoutSegments))
+	})...))
+	for _, name := range []string{"archive", "segments"} {
+		f.requireSuccess(f.admin.VerifyTenant(t.Context(), name))
+	}
+	require.NotEmpty(t, f.readSourceManifest(withoutArchive).Lost)
+	f.mirrorOnce()
+	f.destroyCluster()
+
+	report := f.recoverTarget()
+	f.startRecoveredCluster(1, nil)
+	for _, tenant := range report.Tenants {
+		assert.Empty(t, tenant.Lost, tenant.Name)
+		f.requireExactPrefix(tenant)
+	}
+}

@@ -15,16 +15,17 @@ import (
 	"bilberry.dev/bilberry/internal/store/register"
 )
 
-// checkArchives marks the archives that the copy lacks. If one after those has an unusable object or needs a substitute,
+// checkArchives marks the archives that the copy lacks. If one after those has a mark, an unusable object or a substitute,
 // it moves the generations from there on back into the manifest, where the walk repairs or marks them.
 func (p *chainPlan) checkArchives(ctx context.Context) error {
 	m := p.manifest
 	var following []manifest.Generation
 	canMove := true
 	for index, archive := range slices.Backward(m.Archives) {
-		generations, err := catalog.ReadUnlessLost(ctx, p.store, m, archive)
-		isIncomplete := failure.IsDamage(err)
-		if isIncomplete {
+		// A mirror may have what its source has lost and marked.
+		generations, err := catalog.ReadArchive(ctx, p.store, archive)
+		isIncomplete := failure.IsDamage(err) || m.IsKeyDamaged(archive.Copies[0].Key)
+		if failure.IsDamage(err) {
 			damage := failure.From(err)
 			if generations, err = p.readSubstitute(ctx, archive); generations == nil || !canMove {
 				generations = nil
@@ -40,9 +41,13 @@ func (p *chainPlan) checkArchives(ctx context.Context) error {
 		if err := manifest.CheckUnderstood(generations); err != nil {
 			return err
 		}
+		m.Damaged = slices.DeleteFunc(m.Damaged, func(mark manifest.Damage) bool {
+			return mark.Key == archive.Copies[0].Key || mark.Key == archive.Copies[1].Key
+		})
 		for _, generation := range generations {
 			damage, err := p.findDamage(ctx, generation)
-			if isIncomplete = isIncomplete || damage != nil; err != nil {
+			isMarked := slices.ContainsFunc(m.Damaged, func(mark manifest.Damage) bool { return mark.Generation == generation.ID })
+			if isIncomplete = isIncomplete || isMarked || damage != nil; err != nil {
 				return err
 			}
 		}

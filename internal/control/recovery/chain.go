@@ -114,6 +114,7 @@ func (r *recovery) truncateManifest(ctx context.Context, plan *chainPlan) (err e
 		// The mark of the segment that they replace would list their txids as lost.
 		m.Damaged = slices.DeleteFunc(m.Damaged, func(mark manifest.Damage) bool { return mark.Range.FromTxid >= plan.partial[0].FirstTxid })
 	}
+	m.Unreported = nil // Those findings are of the original's bucket.
 	m.EndHistoryAt(last, closedTime)
 	current := m.CurrentGeneration()
 	current.Segments = append(current.Segments, plan.partial...)
