@@ -15,6 +15,8 @@ Behind a proxy that copied `x-amz-checksum-crc32c` from the request to the respo
 
 Only a refusal with a checksum error code counts. Any other outcome selects read-back, which is slower but never wrong. The probe is a method of `Store`, so a wrapper cannot hide it. A store that stops validating while a node runs is not noticed, like one that stops honouring conditions.
 
+A restarting node publishes its log while the probe runs, and at first trusted the echo meanwhile. With the probe delayed by 1.5 s and one flipped bit, a tester got a successful `sync` and a failed restore again. A node now reads uploads back until its probe has passed, which costs one GET for each upload in that period. Waiting for the probe would have delayed every restart.
+
 ## A 200 that is no listing (c3)
 
 The SDK decodes an empty body or an HTML page as a listing without keys. S3 always sends `IsTruncated`, so a response without it is retried like a damaged body, and ends as `unavailable`. MinIO and SeaweedFS send it.

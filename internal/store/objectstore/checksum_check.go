@@ -15,6 +15,13 @@ import (
 // checksumRefusalCodes are the errors with which stores refuse a body that does not match its checksum.
 var checksumRefusalCodes = []string{"BadDigest", "InvalidDigest", "XAmzContentChecksumMismatch"}
 
+// RequireChecksumCheck makes Put read its object back until CheckChecksums has passed. It is for a writer that does not wait for that.
+func (c *Client) RequireChecksumCheck() {
+	for _, target := range c.endpoints {
+		target.ignoresChecksums.Store(true)
+	}
+}
+
 // CheckChecksums implements Store.
 func (c *Client) CheckChecksums(ctx context.Context) (isValidated bool, _ error) {
 	isValidated = true

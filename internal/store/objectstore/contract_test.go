@@ -64,6 +64,17 @@ func TestUploadIsNotReadBackIfTheStoreValidatesChecksums(t *testing.T) {
 	require.Empty(t, listKeys(t, client, "probes/", ""))
 }
 
+func TestUploadIsReadBackUntilARequiredChecksumCheckHasPassed(t *testing.T) {
+	_, client := startEmulator(t)
+	client.RequireChecksumCheck()
+	putObject(t, client, "before", []byte("content"))
+	require.EqualValues(t, 1, client.Stats().ReadBacks)
+	_, err := client.CheckChecksums(t.Context())
+	require.NoError(t, err)
+	putObject(t, client, "after", []byte("content"))
+	require.EqualValues(t, 1, client.Stats().ReadBacks)
+}
+
 func TestUploadNamesItsChecksumAlgorithm(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var algorithm string
