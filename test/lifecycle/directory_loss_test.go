@@ -1,6 +1,7 @@
 package lifecycle_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -43,5 +44,71 @@ func TestUndeletedTenantOfASilentOwnerKeepsItsNameIfOnlyNamesAreDeleted(t *testi
 		f.damageObjects(emulator.DamageDelete, f.listKeysWithPrefix("name")...)
 		_, err := f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{})
 		f.requireCode(failure.TenantExists, err)
+	})
+}
+
+func TestTenantOfAnOwnerThatMissesAColdStartKeepsItsNameIfOnlyNamesAreDeleted(t *testing.T) {
+	runWithNodes(t, 6, func(f *fixture) {
+		f.createTenant(1)
+		defer f.owner.KeepDown()()
+		f.restartCluster(func() { f.damageObjects(emulator.DamageDelete, f.listKeysWithPrefix("name")...) })
+		for _, machine := range f.Machines[1:] {
+			f.waitUntilReady(machine)
+		}
+		_, err := f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{})
+		f.requireCode(failure.TenantExists, err)
+		f.requireSuccess(f.admin.CreateTenant(f.ctx, "unused", adminapi.CreateRequest{}))
+		require.Equal(f.t, f.owner.ID, f.readManifest().Owner.Stream.Node, "a failover would register the name too")
+	})
+}
+
+func TestTenantOfAnOwnerThatAnswersButDoesNotServeKeepsItsNameIfOnlyNamesAreDeleted(t *testing.T) {
+	runWithNodes(t, 6, func(f *fixture) {
+		f.createTenant(1)
+		f.restartCluster(func() {
+			require.NoError(f.t, f.Store.SetFaults(1, emulator.Rule{Fault: emulator.FaultUnavailable, Method: "PUT", KeyContains: "streams/" + f.owner.ID + "/"}))
+		})
+		time.Sleep(time.Minute)
+		f.damageObjects(emulator.DamageDelete, f.listKeysWithPrefix("name")...)
+		_, err := f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{})
+		f.requireCode(failure.TenantExists, err)
+		require.Equal(f.t, f.owner.ID, f.readManifest().Owner.Stream.Node, "a failover would register the name too")
+		f.endStoreFaults()
+	})
+}
+
+func TestRouteToADeletedTenantLeadsToItsSuccessorIfOnlyNamesAreDeleted(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(1)
+		f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
+		for _, machine := range f.Machines { // Each node caches a route to the deleted tenant.
+			_, err := f.connect(machine).ExecuteSQL(f.ctx, name, "SELECT 1")
+			f.requireCode(failure.TenantNotFound, err)
+		}
+		// Advances the placement cursor past the owner.
+		f.requireSuccess(f.admin.CreateTenant(f.ctx, "other", adminapi.CreateRequest{}))
+		created, err := f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{})
+		require.NoError(f.t, err)
+		require.NotEqual(f.t, f.owner.ID, created.Owner)
+		f.damageObjects(emulator.DamageDelete, f.listKeysWithPrefix("name")...)
+		require.NoError(f.t, f.executeThroughEveryNode("SELECT 1"))
+	})
+}
+
+func TestNodeRemovedBeforeAColdStartBlocksNoCreationInAnEmptiedBucket(t *testing.T) {
+	runWithNodes(t, 20, func(f *fixture) {
+		removed, survivors := f.Machines[0], f.Machines[1:]
+		removed.KeepDown()
+		removed.Kill()
+		time.Sleep(time.Minute)
+		f.requireSuccess(f.admin.RemoveNode(f.ctx, removed.ID))
+		// A node reads only the records of its neighbors when it starts.
+		runConcurrently(survivors, func(machine *cluster.Machine) { f.restartCleanly(machine, 5*time.Second) })
+		time.Sleep(time.Minute)
+		f.emptyBucket()
+		time.Sleep(2 * time.Minute)
+		for index, machine := range survivors {
+			f.requireSuccess(f.connect(machine).CreateTenant(f.ctx, fmt.Sprint(name, index), adminapi.CreateRequest{}))
+		}
 	})
 }

@@ -12,7 +12,9 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/base/parallel"
+	"bilberry.dev/bilberry/internal/base/progress"
 	"bilberry.dev/bilberry/internal/control/directory"
+	"bilberry.dev/bilberry/internal/control/peer"
 	"bilberry.dev/bilberry/internal/store/catalog"
 )
 
@@ -23,6 +25,8 @@ const (
 	nameCheckTimeout = 250 * time.Millisecond
 	// maxUpgradeCallRate bounds the calls, per second and in a burst, to the nodes that may register no tenant.
 	maxUpgradeCallRate = 1000
+	// indexedNameTimeout bounds a stall of the reads of findIndexedTenants.
+	indexedNameTimeout = 2 * time.Second
 )
 
 // FindLiveTenant is FindOwnerDuringRebuild, for a name that is free in the store. If no loss is known, it still
@@ -34,9 +38,11 @@ func (r *Router) FindLiveTenant(ctx context.Context, name string) (_ Location, f
 	}
 	entries, _ := waitForEntries()
 	var candidates []Location
-	served, isServed, _ := r.askOwners(ctx, r.listPossibleOwners(entries), name, nameCheckTimeout)
+	served, isServed, undecidedNodes := r.askOwners(ctx, r.listPossibleOwners(entries), name, nameCheckTimeout)
 	if isServed {
 		candidates = append(candidates, served)
+	} else if !r.doAllOwnersRegister() {
+		candidates = r.findIndexedTenants(ctx, undecidedNodes, name)
 	}
 	for _, entry := range entries {
 		address, _ := r.membership.Directory.FindAddress(entry.Owner)
@@ -61,6 +67,39 @@ func (r *Router) FindLiveTenant(ctx context.Context, name string) (_ Location, f
 		}
 	}
 	return Location{}, false, nil
+}
+
+// findIndexedTenants returns the live tenants of name that the store lists for those of nodes that may run a release
+// without the directory. An unreadable object must not stop all creations, so the objects of the name then decide.
+func (r *Router) findIndexedTenants(ctx context.Context, nodes []string, name string) (locations []Location) {
+	ctx, cancel := progress.WithStallTimeout(ctx, indexedNameTimeout)
+	defer cancel()
+	hasOtherName := func(id chain.TenantID) bool {
+		cached, isCached := r.tenantNames.Get(id)
+		return isCached && cached != name
+	}
+	var mutex sync.Mutex
+	var group errgroup.Group
+	group.SetLimit(readConcurrency)
+	for _, node := range nodes {
+		record := r.membership.getMember(node).record
+		if record.MaxFormat >= formatgate.RecordFormat {
+			continue
+		}
+		group.Go(func() error {
+			manifests, _ := r.membership.readIndexedManifests(ctx, node, hasOtherName)
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, current := range manifests {
+				if r.tenantNames.Add(current.Tenant, current.Name); current.Name == name && holdsName(current) {
+					locations = append(locations, Location{current.Tenant, peer.Address{Node: node, URL: record.URL}})
+				}
+			}
+			return nil
+		})
+	}
+	_ = group.Wait()
+	return locations
 }
 
 // doAllOwnersRegister is false while a node may run a release without the directory.

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -12,6 +13,10 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/formatgate"
+	"bilberry.dev/bilberry/internal/format/pack"
+	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
+	"bilberry.dev/bilberry/internal/store/register"
 )
 
 func TestNameCheckAsksNodesThatRegisterNothingOnlyDuringAnUpgrade(t *testing.T) {
@@ -40,4 +45,37 @@ func TestNameCheckAsksNodesThatRegisterNothingOnlyDuringAnUpgrade(t *testing.T) 
 			assert.EqualValues(t, 1, callCount.Load())
 		})
 	}
+}
+
+func TestNameCheckReadsTheIndexOfASilentNodeOfAnEarlierRelease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, fleet := t.Context(), newMemoryFleet()
+		// The node has no handler for LocateMethod, so it neither confirms nor denies a name.
+		owner, entry := fleet.addNode(t, ""), fleet.addNode(t, "")
+		record := owner.Self()
+		record.MaxFormat = formatgate.MinPeerFormat
+		entry.storeRecord(record)
+		created := createTenant(t, fleet, "orders", record.Stream())
+		next := created.Manifest.Clone()
+		next.Retention.Period = 1
+		_, err := catalog.SwapManifest(ctx, fleet.store, created, next)
+		require.NoError(t, err)
+		index := pack.Index{State: pack.StateOpen, Epoch: 1, Tenants: map[chain.TenantID]pack.Tenant{next.Tenant: {}}}
+		_, err = register.Swap(ctx, fleet.store, pack.IndexKey(record.Stream()), register.Value{}, index.Encode())
+		require.NoError(t, err)
+
+		router := NewRouter(entry, 10*time.Second)
+		location, found, err := router.FindLiveTenant(ctx, "orders")
+		require.NoError(t, err)
+		require.True(t, found)
+		assert.Equal(t, Location{next.Tenant, record.Address}, location)
+
+		fleet.store.SetHook(func(_ context.Context, request memstore.Request, apply func() error) error {
+			assert.False(t, strings.HasPrefix(request.Key, next.Tenant.KeyPrefix()), "the name in %s is cached", request.Key)
+			return apply()
+		})
+		_, found, err = router.FindLiveTenant(ctx, "unused")
+		require.NoError(t, err)
+		assert.False(t, found)
+	})
 }

@@ -77,14 +77,19 @@ func (m *Membership) chooseNode(ctx context.Context, candidates, excluded []stri
 // splitByPresence separates the nodes that have failed over. The probe of a lost machine would wait for its timeout.
 func (m *Membership) splitByPresence(nodes []string) (present, absent []string) {
 	for _, node := range nodes {
-		// A node of a release without the directory cannot announce its return.
-		if m.Directory.IsAbsent(node) && m.FormatGate.Allows(formatgate.RecordFormat) {
+		if m.isKnownAbsent(node) {
 			absent = append(absent, node)
 		} else {
 			present = append(present, node)
 		}
 	}
 	return present, absent
+}
+
+// isKnownAbsent reports whether node has failed over or is removed, and has not returned.
+func (m *Membership) isKnownAbsent(node string) bool {
+	// A node of a release without the directory cannot announce its return.
+	return m.Directory.IsAbsent(node) && m.FormatGate.Allows(formatgate.RecordFormat)
 }
 
 func (m *Membership) findBestOwner(ctx context.Context, candidates []string) (best *Status) {

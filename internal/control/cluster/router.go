@@ -55,6 +55,8 @@ type Router struct {
 	manifestRereads, upgradeCalls *rate.Limiter
 	indexReadInterval             time.Duration
 	unservedStreams               *expirable.LRU[chain.StreamID, *unservedStream]
+	// tenantNames holds the names that findIndexedTenants has read. A name never changes.
+	tenantNames *expirable.LRU[chain.TenantID, string]
 }
 
 // unservedStream is a stream that a manifest names, but that its node did not serve when last probed.
@@ -73,6 +75,7 @@ func NewRouter(membership *Membership, failoverTimeout time.Duration) *Router {
 		upgradeCalls:      rate.NewLimiter(maxUpgradeCallRate, maxUpgradeCallRate),
 		indexReadInterval: 2 * failoverTimeout,
 		unservedStreams:   expirable.NewLRU[chain.StreamID, *unservedStream](unservedStreamCapacity, nil, 0),
+		tenantNames:       expirable.NewLRU[chain.TenantID, string](routeCacheSize, nil, 0),
 	}
 }
 

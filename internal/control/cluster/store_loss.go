@@ -125,8 +125,12 @@ func (m *Membership) mayServeTenants(ctx context.Context, node string) bool {
 	if err != nil {
 		record = m.getMember(node).record
 	}
-	if record.Removed || record.Node == "" {
-		return !record.Removed
+	if record.Node == "" {
+		// Nothing reads the record of an absent node, so a process that started after its removal has only the gossip.
+		return !m.isKnownAbsent(node)
+	}
+	if record.Removed {
+		return false
 	}
 	index, err := stream.ReadIndex(ctx, m.store, record.Stream())
 	return err != nil || index.State != pack.StateAbandoned && (index.State != pack.StateSealed || hasAttachedTenant(index))

@@ -37,6 +37,7 @@ func (s *supervision) isOverdue() bool {
 // WatchSuccessors fails over the nodes that follow this one in the ring, up to the first
 // that serves. It covers a node whose log replicas did not finish the failover.
 func (f *Failover) WatchSuccessors(ctx context.Context) {
+	go f.Membership.registerSuccessors(ctx)
 	var supervisions map[string]*supervision
 	for range task.Repeat(ctx, "supervision", max(f.GetRestartTimeout(), probeTimeout)) {
 		previous := supervisions

@@ -88,6 +88,13 @@ func FindOwnedManifests(ctx context.Context, store objectstore.Store, id chain.S
 // readOwnedManifests returns those readable manifests of tenants that name the stream id.
 func readOwnedManifests(
 	ctx context.Context, store objectstore.Store, id chain.StreamID, tenants []chain.TenantID,
+) ([]*manifest.Manifest, error) {
+	return readManifests(ctx, store, tenants, func(current *manifest.Manifest) bool { return current.Owner.Stream == id })
+}
+
+// readManifests returns those readable manifests of tenants for which isIncluded holds.
+func readManifests(
+	ctx context.Context, store objectstore.Store, tenants []chain.TenantID, isIncluded func(*manifest.Manifest) bool,
 ) (manifests []*manifest.Manifest, err error) {
 	var mutex sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
@@ -98,7 +105,7 @@ func readOwnedManifests(
 			if failure.IsDamage(err) {
 				return nil
 			}
-			if err == nil && current.Manifest.Owner.Stream == id {
+			if err == nil && isIncluded(current.Manifest) {
 				mutex.Lock()
 				defer mutex.Unlock()
 				manifests = append(manifests, current.Manifest)

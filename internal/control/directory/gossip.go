@@ -109,8 +109,9 @@ func (d *Directory) isRunning() bool { return d.view.Load().members[d.node].Gene
 
 // MarkAbsent gives the shards of node to others, on every node, until node hears of that.
 func (d *Directory) MarkAbsent(node string) {
-	if known, found := d.view.Load().members[node]; found && node != d.node {
-		known.IsAbsent = true
+	if node != d.node {
+		known := d.view.Load().members[node] // After a cold start, gossip has not shown a node that stays down.
+		known.Node, known.IsAbsent = node, true
 		d.merge([]member{known})
 	}
 }

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -39,6 +40,21 @@ func (d *Directory) Register(entry Entry) {
 	if d.registrations[entry.Tenant] = entry; entry.State == Expired {
 		delete(d.registrations, entry.Tenant)
 	}
+	d.publishLocked(entry)
+}
+
+// RegisterForOwner is Register on behalf of entry.Owner, another node. Every entry of that node itself supersedes it.
+func (d *Directory) RegisterForOwner(entry Entry) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if _, isRegistered := d.registrations[entry.Tenant]; !isRegistered {
+		entry.Version = 0
+		d.registrations[entry.Tenant] = entry
+		d.publishLocked(entry)
+	}
+}
+
+func (d *Directory) publishLocked(entry Entry) {
 	for _, target := range d.view.Load().listTargets(entry) {
 		d.enqueueLocked(target, entry)
 	}
@@ -51,11 +67,14 @@ func (d *Directory) Release(id chain.TenantID) {
 	delete(d.registrations, id)
 }
 
-// ReleaseAll is Release for every tenant.
-func (d *Directory) ReleaseAll() {
+// ReleaseAll is Release for every tenant of this node.
+func (d *Directory) ReleaseAll() { d.ReleaseOwner(d.node) }
+
+// ReleaseOwner is Release for every tenant of node.
+func (d *Directory) ReleaseOwner(node string) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	clear(d.registrations)
+	maps.DeleteFunc(d.registrations, func(_ chain.TenantID, entry Entry) bool { return entry.Owner == node })
 }
 
 // WaitUntilRegistered returns true once a quorum of the replicas of the name and of the id of tenant has its last entry.

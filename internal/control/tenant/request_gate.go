@@ -1,6 +1,7 @@
 package tenant
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -24,15 +25,19 @@ func (t *Tenant) AdmitRequest(ctx context.Context) error {
 	if err := t.requests.waitUntilOpen(ctx); err != nil || !t.Deleted() {
 		return err
 	}
-	if err := t.checkDeletedName(ctx); err != nil {
-		return err
-	}
 	// This tenant may have rewritten a lost name before its live successor.
-	live, found, err := t.host.Router.FindOwnerDuringRebuild(ctx, t.name)
+	findSuccessor := t.host.Router.FindOwnerDuringRebuild
+	nameErr := t.checkDeletedName(ctx)
+	if failure.CodeOf(nameErr) == failure.TenantNotFound {
+		findSuccessor = t.host.Router.FindLiveTenant // The store has lost the name, which may be that of a successor.
+	} else if nameErr != nil {
+		return nameErr
+	}
+	live, found, err := findSuccessor(ctx, t.name)
 	if found && live.Tenant != t.id {
 		return t.newReusedNameError(live.Tenant)
 	}
-	return err
+	return cmp.Or(err, nameErr)
 }
 
 func (t *Tenant) newReusedNameError(successor chain.TenantID) error {
