@@ -15,14 +15,16 @@ Package `control/directory`. All of it is in memory, so it adds no stored format
 - **A route miss** asks one replica. A route that has failed is read from the store, as before, and from two replicas and their owners if the store fails.
 - **A name check** asks two replicas. The manifest of each entry decides, or its owner if the manifest is lost.
 - **Proof after a known loss.** A replica collects its shards from every node, and all lookups of the next 30 s share that. It names a node that is missing and may own tenants, and only that refuses a creation.
-- **Upgrade.** Until the gate allows format 5, every node counts as a possible owner, up to 1,000 calls a second.
+- **Cold start.** A starting node reads the index and manifests of its silent successors in the ring, and registers their tenants for them. It does so after 10 s for one that answers but does not serve. No creation waits for it. An ordinary restart reuses the probe of Join.
+- **Upgrade.** Until the gate allows format 5, every node counts as a possible owner, up to 1,000 calls a second. The index of a silent 0.4 node is read, as 0.4 does.
 
 ## Options
 
 | Option | Result |
 |-|-|
 | Completeness at all times: every owner reports to every replica after each change of members | Not built. It is 160,000 calls on 400 nodes even without tenants, for a fact that only a known loss needs. |
-| A replica reads the index of a silent node whose names it lacks | Not built. It helps only if all three replicas restarted while the owner was silent and the name's objects are lost, and the failover registers those tenants within seconds. |
+| No read of a silent node's index | Failed. After a cold start without one node and with the names deleted, creations took all 4 names of that node, and during an upgrade all 3 of a paused 0.4 node; 0.4 refused them. A failover follows only after 12 s, and never while the log lacks a quorum. |
+| Each replica or creation reads that index | Not built, except during an upgrade. In a cold start each of 400 nodes would read the manifests of all the others. |
 | Separate shards for a new name and its id | Three more calls, so 11 in all. |
 | Gossip of whole node records | Not built. A gossiped record lacks `Removed`, which others write. A probe of the gossiped address returns the record anyway. |
 | Gossip only with random known nodes | Failed. With each node knowing one other, 40 and 100 nodes were still in separate groups after 30 s. Each round now also calls a node that gossip has not shown. |
@@ -50,5 +52,15 @@ On 4 nodes most replicas are the caller itself, and probes are shared. A route m
 - An idle node makes one gossip call in 10 s, or two while a registered node has never been met.
 - A creation waits up to 1 s for replicas that have just fallen silent, if two of its three have.
 - After a known loss, each node calls every other once in 30 s, for as long as names are looked up.
-- During an upgrade, a silent node of 0.4 protects its names only through cached routes. The reads of its index are gone.
+- A name that has lost all three objects, while no node knows of a loss, is unprotected until its entry arrives. After a cold start of 6 processes, 2 of 4 such names were taken at the moment of readiness, and none of 24 from 0.1 s on. The same holds for a creation that replied without two replicas, until its retry succeeds. Refusing instead would stop creations when two nodes are down.
 - The router lost 244 lines and gained 143. The directory has about 1,030, and its adapters about 130.
+
+## Independent test
+
+Real processes (1, 2, 3, 7 and 18 nodes, three zones) with a model of each name. Apart from the two rows above, it found:
+
+- With the names deleted, a cached route to a deleted tenant answered `tenant_not_found` for the live successor. That tenant's owner now asks the directory.
+- In an emptied bucket, a node that was removed before the others restarted blocked all creations: nothing had read its record. An absent node whose record is unknown now owns nothing, and a node can be marked absent without ever having gossiped.
+- As in 0.4, and unchanged: in a store outage `id:` addresses give `unavailable` after 15 s, and the first request on a route to a deleted tenant takes up to 7 s to reach its successor.
+
+These fixes added about 190 lines and removed about 15.

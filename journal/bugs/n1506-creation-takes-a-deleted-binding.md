@@ -16,6 +16,6 @@ Two other fixes were rejected unbuilt. Acknowledging a creation or move only onc
 
 A slow store does not disable the guard, because the [timeout of its reads](n2292-failing-object-blocks-creations.md) grows with the store's mean latency. With 2.5, 3.5 and 6 s added to every request, each of ten creations was refused.
 
-**Fix.** The [name directory](../name-directory.md) replaces the first fix. A tenant is registered on two other nodes before its first reply, whatever its owner has published.
+**Fix.** The [name directory](../name-directory.md) replaces the first fix. A tenant is registered on two other nodes before its first reply, whatever its owner has published. After a cold start, its predecessor in the ring registers the tenants of a node that does not serve.
 
 **Test.** The tests that end in `KeepsItsNameIfOnlyNamesAreDeleted`, in `test/lifecycle`.
