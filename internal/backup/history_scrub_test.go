@@ -344,3 +344,35 @@ func TestAuditListsEveryLostPointOfAnEmptiedHistory(t *testing.T) {
 		n.requireAccurateStatus(d)
 	})
 }
+
+// The tenant stays protected, so this counter is the operator's only alert.
+func TestDamageToTheHistoryIsCountedOnceAndBeforeItsRepair(t *testing.T) {
+	detections := map[string]func(*node, *database, string){
+		"restore": func(_ *node, d *database, key string) { d.tenant.ReportRestoreDamage(failure.NewMissing(key)) },
+		"audit":   func(_ *node, d *database, _ string) { d.tenant.planner.Request(jobAudit) },
+		"verify": func(n *node, d *database, _ string) {
+			n.running.Go(func() { _, _ = d.tenant.Verify(n.ctx) })
+		},
+	}
+	for name, detect := range detections {
+		t.Run(name, func(t *testing.T) {
+			runNode(t, withoutVerification, func(t *testing.T, n *node) {
+				d, _ := n.createHistory(30)
+				key, counters := d.tenant.Manifest().Archives[0].Copies[0].Key, &d.tenant.resources.Counters
+				n.damageKeys([]string{key}, memstore.DamageDelete)
+				log := n.logRequests(func(request memstore.Request) bool {
+					return request.Method == objectstore.MethodPut && strings.Contains(request.Key, "/manifest-archives/")
+				})
+				detect(n, d, key)
+				advanceClock(time.Second)
+				require.NotNil(t, d.tenant.Manifest().PendingDamage)
+				require.EqualValues(t, 1, counters.Repairs.Load())
+
+				close(log.unblocked)
+				advanceClock(time.Minute)
+				require.Nil(t, d.tenant.Manifest().PendingDamage)
+				require.Equal(t, []int64{1, 1}, []int64{counters.Repairs.Load(), counters.DamagedObjects.Load()})
+			})
+		})
+	}
+}

@@ -153,6 +153,7 @@ func (h *HistoryChecker) repairBatch(ctx context.Context, batch *verify.Batch, f
 		return err
 	}
 	maps.Copy(all, grown.Findings)
+	countDamage(v.Tenant, grown.Findings)
 	// A concurrent check may have repaired some while this one waited for the lock.
 	findings, m := maps.Clone(grown.Findings), v.Committer.Manifest()
 	for _, object := range found.Objects {
@@ -163,7 +164,6 @@ func (h *HistoryChecker) repairBatch(ctx context.Context, batch *verify.Batch, f
 	if err := v.Repairer.repairHistoryObjects(ctx, findings); err != nil {
 		return err
 	}
-	v.countDamage(findings)
 	resolvedKeys := slices.DeleteFunc(append(found.ListKeys(), grown.ListKeys()...), func(key string) bool {
 		return !verify.IsHistoryKey(m, key)
 	})

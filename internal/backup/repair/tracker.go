@@ -53,7 +53,9 @@ type Tracker struct {
 	reported map[string]bool
 	// latest awaits the Verifier, and history the HistoryChecker.
 	latest, history confirmedDamage
-	isClosed        bool
+	// countedKeys has the keys that countHistoryDamage has counted since history was last empty.
+	countedKeys map[string]bool
+	isClosed    bool
 }
 
 // confirmedDamage has the keys of damaged objects, and the transactions that may need them.
@@ -263,7 +265,29 @@ func (t *Tracker) storeConfirmed(ctx context.Context, found scrub.Result) error 
 	if err := t.addHistoryDamage(ctx, history); err != nil {
 		return err
 	}
-	return t.writeManifest(ctx, nil, nil, nil)
+	if err := t.writeManifest(ctx, nil, nil, nil); err != nil {
+		return err
+	}
+	t.countHistoryDamage(history)
+	return nil
+}
+
+// countHistoryDamage raises the alert for the new damage in found, whose repair may take long or fail.
+// It follows the write of the manifest, which shows that no successor has collected those objects.
+func (t *Tracker) countHistoryDamage(found scrub.Result) {
+	m, uncounted := t.Repairer.Committer.Manifest(), verify.Findings{}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, object := range found.Objects {
+		if t.countedKeys[object.Key] || verify.IsMarked(m, object) {
+			continue
+		}
+		if t.countedKeys == nil {
+			t.countedKeys = map[string]bool{}
+		}
+		t.countedKeys[object.Key], uncounted[object.Key] = true, found.Findings[object.Key]
+	}
+	countDamage(t.Repairer.Tenant, uncounted)
 }
 
 // recordLatestDamage stores what a verification has found, so that a crash before its repair does not forget it.
@@ -279,7 +303,11 @@ func (t *Tracker) recordLatestDamage(ctx context.Context, found scrub.Result, un
 
 // recordHistoryDamage is recordLatestDamage for objects that the latest point does not need.
 func (t *Tracker) recordHistoryDamage(ctx context.Context, found scrub.Result, unreported verify.Findings) error {
-	return t.recordDamage(ctx, found, t.addHistoryDamage, unreported)
+	if err := t.recordDamage(ctx, found, t.addHistoryDamage, unreported); err != nil {
+		return err
+	}
+	t.countHistoryDamage(found)
+	return nil
 }
 
 func (t *Tracker) recordDamage(
@@ -397,6 +425,9 @@ func (t *Tracker) resolveKeys(ctx context.Context, latestKeys, historyKeys []str
 	t.updateConfirmed(func() {
 		maps.DeleteFunc(t.reported, func(key string, _ bool) bool { return slices.Contains(latestKeys, key) })
 		t.latest, t.history = t.latest.omit(latestKeys), t.history.omit(historyKeys)
+		if len(t.history.keys) == 0 {
+			t.countedKeys = nil
+		}
 	})
 	return nil
 }

@@ -94,7 +94,7 @@ func (v *Verifier) auditRecords(ctx context.Context) (recordErr, err error) {
 	healed := verify.Findings{}
 	recordErr = scrub.RunChecks(ctx, healed, v.Healer.healManifest, v.Healer.healName, v.Healer.healTimeRecord)
 	if err = v.checkOwnership(ctx); err == nil {
-		v.countDamage(healed)
+		countDamage(v.Tenant, healed)
 	}
 	return recordErr, err
 }
@@ -338,7 +338,7 @@ func (v *Verifier) resolveFindings(
 	}
 	counted := maps.Clone(all)
 	maps.DeleteFunc(counted, func(key string, _ *failure.Error) bool { return older.Findings[key] != nil })
-	v.countDamage(counted)
+	countDamage(v.Tenant, counted)
 	needsRepair := len(found.Findings) > 0 || v.Committer.Manifest().Protection() == manifest.Unrepairable
 	if hasHealedRecord && scheduler.IsExplicit(ctx) && !needsRepair {
 		if err := v.StartGeneration(ctx); err != nil {
@@ -448,13 +448,13 @@ func (v *Verifier) recordVerification(ctx context.Context, verifiedAt chain.Time
 	})
 }
 
-func (v *Verifier) countDamage(findings verify.Findings) {
+func countDamage(tenant *resources.Tenant, findings verify.Findings) {
 	if len(findings) == 0 {
 		return
 	}
 	for key, damage := range findings {
-		v.Tenant.NewLogger().Error("verification found a damaged object", "key", v.Tenant.Store.BucketKey(key), "error", damage)
+		tenant.NewLogger().Error("verification found a damaged object", "key", tenant.Store.BucketKey(key), "error", damage)
 	}
-	v.Tenant.Counters.Repairs.Add(1)
-	v.Tenant.Counters.DamagedObjects.Add(int64(len(findings)))
+	tenant.Counters.Repairs.Add(1)
+	tenant.Counters.DamagedObjects.Add(int64(len(findings)))
 }
