@@ -316,32 +316,49 @@ func TestReturningTenantDoesNotOverwriteFilesThatAreOlderThanTheOnlyIntactSnapsh
 	})
 }
 
-func TestEvictionRetiresRolledBackFilesThatTheBackupLacks(t *testing.T) {
-	runScenario(t, func(f *fixture) {
-		f.createTenant(3)
-		time.Sleep(2 * config.Default().IdleTimeout) // The files are checkpointed at txid 4.
-		image := f.owner.Disk.CaptureImage()
-		f.insertRows(2)
-		snapshotKey := f.listKeys(manifest.KindSnapshot)[0]
-		f.requireSuccess(f.admin.SnapshotTenant(f.ctx, name))
-		f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
-		f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
-		f.takeDown(f.owner)()
-		time.Sleep(2 * config.Default().IdleTimeout) // The log of the first epoch is removed.
-		paths := f.owner.ListFiles("tenants/" + f.id.String())
-		f.damageObjects(emulator.DamageDelete, snapshotKey)
-		bringBack := f.takeDown(f.owner)
-		for _, path := range paths {
-			require.NoError(f.t, f.owner.Disk.RestoreFile(image, path))
-		}
-		f.refuseUploads("/snapshots/") // The retired files would end the loss, which needs no disk space.
+// rollBackFilesOfALostPoint leaves the stopped owner of a deleted tenant with the only copy of txid 4.
+// Its result starts that node on a disk so full that it evicts those files.
+func (f *fixture) rollBackFilesOfALostPoint() (startOnFullDisk func()) {
+	f.createTenant(3)
+	time.Sleep(2 * config.Default().IdleTimeout) // The files are checkpointed at txid 4.
+	image := f.owner.Disk.CaptureImage()
+	f.insertRows(2)
+	snapshotKey := f.listKeys(manifest.KindSnapshot)[0]
+	f.requireSuccess(f.admin.SnapshotTenant(f.ctx, name))
+	f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
+	f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
+	f.takeDown(f.owner)()
+	time.Sleep(2 * config.Default().IdleTimeout) // The log of the first epoch is removed.
+	paths := f.owner.ListFiles("tenants/" + f.id.String())
+	f.damageObjects(emulator.DamageDelete, snapshotKey)
+	bringBack := f.takeDown(f.owner)
+	for _, path := range paths {
+		require.NoError(f.t, f.owner.Disk.RestoreFile(image, path))
+	}
+	return func() {
 		bringBack()
 		f.owner.Disk.SetCapacity(f.owner.Disk.UsedBytes() + 1<<20)
+	}
+}
+
+func TestEvictionRetiresRolledBackFilesThatTheBackupLacks(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		startOnFullDisk := f.rollBackFilesOfALostPoint()
+		f.refuseUploads("/snapshots/") // The retired files would end the loss, which needs no disk space.
+		startOnFullDisk()
 		f.requireRetiredTxid(f.owner, 4)
 		require.Empty(f.t, f.listDatabaseFiles(f.owner, "tenants"))
 
 		f.refuseUploads()
 		f.requireRecoveredTxids(4)
+	})
+}
+
+func TestEvictionWithAHealthyStoreKeepsTheTxidOfRolledBackFiles(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.rollBackFilesOfALostPoint()()
+		f.requireRecoveredTxids(4)
+		require.Empty(f.t, f.listDatabaseFiles(f.owner, "tenants"))
 	})
 }
 

@@ -179,6 +179,15 @@ func TestNewestManifestEndsTheAcceptedLossOfARollback(t *testing.T) {
 		rollBack()
 		f.requireSuccess(f.admin.AcceptLoss(f.ctx, f.owner.ID, adminapi.AcceptLossRequest{Confirm: f.owner.ID}))
 		time.Sleep(time.Minute)
+		putBack()
+		// The manifest names the stopped node until the present owner has noticed the rollback and rewritten it.
+		f.waitUntil(func() error {
+			_, err := f.admin.VerifyTenant(f.ctx, name)
+			if err != nil {
+				f.requireCode(failure.Unavailable, err)
+			}
+			return err
+		})
 		require.ErrorContains(f.t, f.checkEveryTxid(), "are lost")
 
 		for expectedCode, encoded := range map[failure.Code][]byte{
