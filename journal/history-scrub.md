@@ -48,6 +48,15 @@ The change added 1,739 lines of source and removed 502. A scrub costs one more m
 
 Each of these is bounded by the latest path, and needs a new generation for its own reasons: a damaged pack that precedes the newest snapshot, valid objects that restore a wrong old point, and an ancestor's object on which only the old points of a fork depend. `RecoverLostPoint` and a tenant's expiry still read every archive.
 
+The tester found that bound too strong for two of them. None reads the whole history, but wrong content is bisected under the hold, with log2(txids of that generation) restores of an old point, and an ancestor's object needs one restore of the fork's base (both read from the code).
+
+## Independent test
+
+Real processes, a 200 MB tenant with 14 snapshots, `background_bandwidth` 40 MB/s, one run each. The slowest `sync` took 0.02 s after the loss of an old segment, and 21.6 s after that of the latest one during a scrub. The cursor survived a move and a kill.
+
+- The alert's counter rose only after the repair of a batch, 26 s after the discovery there, and never while that repair failed. With `protected` true, nothing else told the operator. It now rises when the damage is recorded, and `doctor` counts the tenants with unrestorable txids. That check still passes, since a loss lasts until it expires.
+- Old damage no longer hides an undetected fault of the latest path. With a corrupt newest snapshot that nothing had read, and a reported segment before it, one `sync` confirmed a txid that did not restore; a second later the requested scrub had stopped the position. Any undetected corruption has that effect. Closing this window would hold the position for one read of the latest path after any old damage, so it stays.
+
 ## What failed
 
 A repaired fork without disk space used the scrub's time to know when to read its base again. That time now follows the history, so it uses the verification's.

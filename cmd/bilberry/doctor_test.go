@@ -21,3 +21,8 @@ func TestDoctorNamesEachWaitingTenantOnce(t *testing.T) {
 	nodes[0].Health.WaitingTenants, nodes[1].Health.WaitingTenants = []string{"shop"}, []string{"blog", "shop"}
 	assert.Regexp(t, "\nwaiting tenants: blog, shop$", checkNodeHealth(nodes).Detail)
 }
+
+func TestFleetSummaryNamesATenantWithUnrestorableTxids(t *testing.T) {
+	fleet := adminapi.Fleet{TenantCount: 3, IncompleteCount: 2, Incomplete: []string{"blog", "shop"}}
+	assert.Contains(t, formatFleetSummary(fleet), "0 unprotected, 2 with unrestorable txids (first: blog)")
+}

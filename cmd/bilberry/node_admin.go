@@ -69,6 +69,9 @@ func formatFleetSummary(fleet adminapi.Fleet) string {
 	if len(fleet.Unprotected) > 0 {
 		text += fmt.Sprintf(" (first: %s)", fleet.Unprotected[0].Name)
 	}
+	if len(fleet.Incomplete) > 0 {
+		text += fmt.Sprintf(", %d with unrestorable txids (first: %s)", fleet.IncompleteCount, fleet.Incomplete[0])
+	}
 	if len(fleet.Worst) > 0 {
 		text += fmt.Sprintf(", highest lag %.3f s (%s)", fleet.Worst[0].LagSeconds, fleet.Worst[0].Name)
 	}

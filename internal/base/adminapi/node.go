@@ -105,6 +105,9 @@ type Fleet struct {
 	// Worst and Unprotected are truncated lists, highest lag first.
 	Worst       List[TenantStatus] `json:"worst"`
 	Unprotected List[TenantStatus] `json:"unprotected"`
+	// IncompleteCount counts the tenants with a retained txid that does not restore. Incomplete has the first of their names.
+	IncompleteCount int          `json:"incomplete_count"`
+	Incomplete      List[string] `json:"incomplete"`
 }
 
 // ListWaitingTenants returns the sorted union of the nodes' Health.WaitingTenants.

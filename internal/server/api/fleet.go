@@ -19,6 +19,7 @@ const (
 	fleetNodeTimeout      = 3 * time.Second
 	maxWorstTenants       = 20
 	maxUnprotectedTenants = 100
+	maxIncompleteTenants  = 100
 )
 
 // lagBounds holds the upper bounds, in seconds, of all lag buckets but the last.
@@ -83,6 +84,11 @@ func (h *Handler) summarizeNode(ctx context.Context) adminapi.Fleet {
 			summary.UnprotectedCount++
 			summary.Unprotected = append(summary.Unprotected, status)
 		}
+		// A txid whose repair is pending is in neither list, and divides Restorable.
+		if len(status.Lost) > 0 || len(status.Restorable) > 1 {
+			summary.IncompleteCount++
+			summary.Incomplete = append(summary.Incomplete, status.Name)
+		}
 	}
 	node := h.backend.NodeStatus()
 	node.Health = h.backend.Health(ctx)
@@ -95,10 +101,12 @@ func mergeSummaries(summaries []adminapi.Fleet) adminapi.Fleet {
 	for _, summary := range summaries {
 		merged.TenantCount += summary.TenantCount
 		merged.UnprotectedCount += summary.UnprotectedCount
+		merged.IncompleteCount += summary.IncompleteCount
 		merged.SizeBytes += summary.SizeBytes
 		merged.Nodes = append(merged.Nodes, summary.Nodes...)
 		merged.Worst = append(merged.Worst, summary.Worst...)
 		merged.Unprotected = append(merged.Unprotected, summary.Unprotected...)
+		merged.Incomplete = append(merged.Incomplete, summary.Incomplete...)
 		for _, bucket := range summary.Lag {
 			merged.Lag[findLagBucket(bucket.MaxSeconds)].TenantCount += bucket.TenantCount
 		}
@@ -134,6 +142,8 @@ func findLagBucket(lagSeconds *float64) int {
 func truncateSummary(summary adminapi.Fleet) adminapi.Fleet {
 	summary.Worst = selectHighestLag(summary.Worst, maxWorstTenants)
 	summary.Unprotected = selectHighestLag(summary.Unprotected, maxUnprotectedTenants)
+	slices.Sort(summary.Incomplete)
+	summary.Incomplete = summary.Incomplete[:min(len(summary.Incomplete), maxIncompleteTenants)]
 	return summary
 }
 

@@ -50,6 +50,17 @@ func TestFleetCountsEachWaitingTenantOnceAsUnprotected(t *testing.T) {
 	assert.Equal(t, 4, fleet.UnprotectedCount)
 }
 
+func TestFleetNamesProtectedTenantsWithUnrestorableTxids(t *testing.T) {
+	nodes := startFleet(t, 2)
+	nodes[0].statuses[1].Restorable = []adminapi.Range{{ToTxid: 9}}
+	nodes[0].statuses[2].Restorable = []adminapi.Range{{ToTxid: 4}, {FromTxid: 7, ToTxid: 9}}
+	nodes[1].statuses[3].Lost = []adminapi.Range{{ToTxid: 4}}
+	fleet, err := nodes[1].admin.GetFleet(t.Context())
+	require.NoError(t, err)
+	assert.Equal(t, 2, fleet.IncompleteCount)
+	assert.EqualValues(t, []string{"node-0-2", "node-1-3"}, fleet.Incomplete)
+}
+
 func BenchmarkFleetOf400Nodes(b *testing.B) {
 	nodes := startFleet(b, 400)
 	for b.Loop() {

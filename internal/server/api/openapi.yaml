@@ -605,6 +605,8 @@ components:
         nodes: {type: array, items: {$ref: "#/components/schemas/FleetNode"}}
         worst: {type: array, maxItems: 20, items: *tenant_status}
         unprotected: {type: array, maxItems: 100, items: *tenant_status}
+        incomplete_count: *integer
+        incomplete: {type: array, maxItems: 100, items: *string, description: "Names of tenants with a txid that is lost, or awaits its repair."}
     Operation:
       type: object
       required: [id, kind, state]
