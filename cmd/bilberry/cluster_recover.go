@@ -70,7 +70,7 @@ func formatRecoveryReport(report recovery.Report, isDryRun bool) string {
 			fmt.Fprintf(&notes, "Txids %d to %d of %s (%s) do not restore.\n", lost.FromTxid, lost.ToTxid, tenant.Name, tenant.ID)
 		}
 		if len(tenant.Branches) > 0 {
-			fmt.Fprintf(&notes, "The new cluster does not keep the branches %v of %s; save what you need with `restore --branch` before nodes start.\n",
+			fmt.Fprintf(&notes, "`restore --branch` reads the branches %v of %s until they expire.\n",
 				tenant.Branches, tenant.Name)
 		}
 	}

@@ -19,7 +19,7 @@ const (
 func computeReplayBudget(m *manifest.Manifest) int64 {
 	databaseBytes := int64(m.Compacted.PageCount) * int64(m.PageSize)
 	budget := databaseBytes*3/2 + fixedReplayBudget
-	if HasOnlyLayers(*m.CurrentGeneration()) {
+	if HasOnlyLayers(m.GetReplayedGeneration()) {
 		budget += min(layerBudgetFactor*databaseBytes+fixedReplayBudget, maxLayerBudget)
 	}
 	return budget
@@ -41,7 +41,7 @@ func HasOnlyLayers(generation manifest.Generation) bool {
 // generation costs more to replay than the budget allows.
 func ExceedsReplayBudget(m *manifest.Manifest) bool {
 	budget := computeReplayBudget(m)
-	for _, ref := range m.CurrentGeneration().Segments {
+	for _, ref := range m.GetReplayedGeneration().Segments {
 		// A point inside a segment cannot use its merged section.
 		if max(ref.ReplayCost(), ref.History.ReplayCost()) > budget {
 			return true

@@ -2,29 +2,57 @@ package mirror
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"bilberry.dev/bilberry/internal/backup/compaction"
 	"bilberry.dev/bilberry/internal/backup/restore"
+	"bilberry.dev/bilberry/internal/backup/verify"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/catalog"
-	"bilberry.dev/bilberry/internal/store/layout"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
-func formatBranchKey(id chain.TenantID, revision uint64) string {
-	return layout.MirrorBranch.FormatKey(id, revision)
+// copyInheritedBranches copies those of a recovered source. It skips what the source has lost, since a branch has no repair.
+func (s *tenantSync) copyInheritedBranches(ctx context.Context, next *manifest.Manifest) error {
+	var copied []manifest.Branch
+	for _, branch := range next.Branches {
+		var err error
+		if !slices.Contains(s.stored.listBranches(), branch) {
+			err = s.copyBranch(ctx, branch)
+		}
+		if err == nil {
+			copied = append(copied, branch)
+		} else if !failure.IsDamage(err) {
+			return err
+		}
+	}
+	next.Branches = copied
+	return nil
 }
 
-func readBranch(ctx context.Context, store objectstore.Store, id chain.TenantID, revision uint64) (former *catalog.Stored, err error) {
-	_, err = objectstore.GetValidated(ctx, store, formatBranchKey(id, revision), func(data []byte) (err error) {
-		former, err = catalog.DecodeManifestCopy(id, data)
+func (s *tenantSync) copyBranch(ctx context.Context, branch manifest.Branch) error {
+	former, err := catalog.ReadBranch(ctx, s.source, s.id, branch.Revision)
+	objects := objectSet{}
+	if err == nil {
+		err = objects.addObjects(ctx, s.source, former.Manifest, nil)
+	}
+	if err == nil {
+		err = parallel.ForEach(ctx, slices.Collect(maps.Values(objects)), objectConcurrency, func(ctx context.Context, object verify.Object) error {
+			if err := s.copier.copyReferenced(ctx, object.ObjectRef); !failure.IsDamage(err) {
+				return err
+			}
+			return nil
+		})
+	}
+	if err != nil {
 		return err
-	})
-	return former, err
+	}
+	return s.copier.putObject(ctx, catalog.BranchKey(s.id, branch.Revision), former.EncodeCopy(), "")
 }
 
 // keepFormerHistory gives next the branches that have not expired. The stored
@@ -34,7 +62,7 @@ func (s *tenantSync) keepFormerHistory(ctx context.Context, next *manifest.Manif
 		return nil
 	}
 	next.Mirror.Branches = slices.DeleteFunc(slices.Clone(s.stored.listBranches()), func(branch manifest.Branch) bool {
-		return branch.Last.Time < next.Horizon.Time && branch.Last.Txid < next.OldestBase().Txid
+		return branch.HasExpired(next) || slices.Contains(next.Branches, branch)
 	})
 	tails := s.getTails()
 	if len(next.Lost) > 0 {
@@ -56,7 +84,7 @@ func (s *tenantSync) keepFormerHistory(ctx context.Context, next *manifest.Manif
 		return err
 	}
 	next.Mirror.Branches = append(next.Mirror.Branches, manifest.Branch{Revision: value.Revision, Last: former.Compacted})
-	return s.copier.putObject(ctx, formatBranchKey(s.id, value.Revision), value.EncodeCopy(), "")
+	return s.copier.putObject(ctx, catalog.BranchKey(s.id, value.Revision), value.EncodeCopy(), "")
 }
 
 // compactTail returns the stored manifest with the readable part of tail in segments, since the streams will drop its pieces.
@@ -79,6 +107,7 @@ func (s *tenantSync) compactTail(ctx context.Context, tail stream.Tail) (*manife
 	}
 	former.EndHistoryAt(last, tail.ClosedTime)
 	former.AddUncertainTimes(tail.UncertainTimes)
+	former.Branches = nil
 	former.Mirror = &manifest.MirrorState{StoreEpoch: s.record.StoreEpoch}
 	return former, nil
 }
@@ -127,7 +156,7 @@ func (s *tenantSync) resolveTxid(ctx context.Context, m *manifest.Manifest, tail
 
 // OpenBranch returns a view of store, for reading only, in which the branch with revision is the manifest of id.
 func OpenBranch(ctx context.Context, store objectstore.Store, id chain.TenantID, revision uint64) (objectstore.Store, error) {
-	former, err := readBranch(ctx, store, id, revision)
+	former, err := catalog.ReadBranch(ctx, store, id, revision)
 	if failure.CodeOf(err) == failure.ObjectMissing {
 		return nil, failure.Errorf(failure.NotFound, "tenant %s has no branch %d; `bilberry store mirror --once` lists the branches", id, revision)
 	} else if err != nil {

@@ -13,6 +13,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/deletion"
 	"bilberry.dev/bilberry/internal/store/garbage"
 	"bilberry.dev/bilberry/internal/store/objectstore"
@@ -104,14 +105,14 @@ func (s unionStore) Get(ctx context.Context, key string) (objectstore.Object, er
 func (s *tenantSync) listRetainedObjects(ctx context.Context, m storedManifest, skippedArchives []manifest.Archive) (objectSet, error) {
 	objects := objectSet{}
 	for _, branch := range m.listBranches() {
-		former, err := readBranch(ctx, s.target, s.id, branch.Revision)
+		former, err := catalog.ReadBranch(ctx, s.target, s.id, branch.Revision)
 		if err == nil {
 			err = objects.addObjects(ctx, s.target, former.Manifest, nil)
 		}
 		if err != nil {
 			return nil, err
 		}
-		objects[formatBranchKey(s.id, branch.Revision)] = verify.Object{}
+		objects[catalog.BranchKey(s.id, branch.Revision)] = verify.Object{}
 	}
 	return objects, objects.addObjects(ctx, s.target, m.Manifest, skippedArchives)
 }
@@ -123,7 +124,7 @@ func (s *tenantSync) updateGarbage(ctx context.Context, next *manifest.Manifest)
 	}
 	// An archive of both manifests shares no object with the rest, but may with a branch.
 	var storedArchives, nextArchives []manifest.Archive
-	if len(s.stored.listBranches())+len(next.Mirror.Branches) == 0 {
+	if len(s.stored.listBranches())+len(next.ListBranches()) == 0 {
 		storedArchives, nextArchives = s.stored.Archives, next.Archives
 	}
 	removed, err := s.listRetainedObjects(ctx, s.stored, nextArchives)

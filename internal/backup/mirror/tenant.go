@@ -50,10 +50,10 @@ func (s storedManifest) getSourceVersion() manifest.Version {
 }
 
 func (s storedManifest) listBranches() []manifest.Branch {
-	if s.Manifest == nil || s.Mirror == nil {
+	if s.Manifest == nil {
 		return nil
 	}
-	return s.Mirror.Branches
+	return s.ListBranches()
 }
 
 // readStoredManifest heals the register alone. The target has a witness only from an aborted promotion, which is older.
@@ -140,6 +140,9 @@ func (s *tenantSync) tryUpdate(ctx context.Context) (err error) {
 	if err := s.copyObjects(ctx, next); err != nil {
 		return err
 	}
+	if err := s.copyInheritedBranches(ctx, next); err != nil {
+		return err
+	}
 	if err := s.keepFormerHistory(ctx, next); err != nil {
 		return err
 	}
@@ -206,6 +209,7 @@ func (s *tenantSync) buildNextManifest(ctx context.Context) (next *manifest.Mani
 	}
 	next.EndHistoryAt(next.Compacted, closedTime)
 	next.IsWitnessed, next.Garbage = false, nil
+	next.Branches = slices.DeleteFunc(next.ListBranches(), func(branch manifest.Branch) bool { return branch.HasExpired(next) })
 	next.Mirror = &manifest.MirrorState{StoreEpoch: s.record.StoreEpoch, Source: s.original.GetVersion(), Streams: slices.Compact(streams)}
 	if next.UncertainTimes, err = timerecord.ReadRanges(ctx, s.source, s.id, next.UncertainTimes...); err != nil {
 		return nil, fmt.Errorf("source: %w", err)

@@ -29,7 +29,8 @@ func CountArchivable(m *manifest.Manifest) int {
 	count, entryCount := 0, 0
 	for ; count+1 < len(m.Generations); count++ {
 		generation, next := m.Generations[count], m.Generations[count+1]
-		if generation.IsShared || generation.IsPending() || next.IsPending() || next.Base.Txid > m.Compacted.Txid ||
+		isReplayed := next.IsShared && count+2 == len(m.Generations)
+		if generation.IsShared && generation.IsForkBase(m.Tenant) || isReplayed || generation.IsPending() || next.IsPending() || next.Base.Txid > m.Compacted.Txid ||
 			slices.ContainsFunc(generation.Segments, func(ref segment.Ref) bool { return ref.Level < compaction.TopLevel }) {
 			break
 		}

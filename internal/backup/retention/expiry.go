@@ -20,7 +20,7 @@ var ErrStale = errors.New("the inputs of the retention change are no longer curr
 // findRolloverTime returns when the current generation must end so that its
 // history can expire. ok is false if it has no history or no snapshot yet.
 func findRolloverTime(m *manifest.Manifest, retention time.Duration) (rolloverAt chain.Time, ok bool) {
-	current := m.CurrentGeneration()
+	current := m.GetReplayedGeneration()
 	if current.Snapshot == nil || len(current.Segments) == 0 {
 		return 0, false
 	}

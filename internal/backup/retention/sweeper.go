@@ -15,6 +15,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/segment"
+	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/garbage"
 )
 
@@ -45,6 +46,9 @@ func (s *Sweeper) SweepOrphans(ctx context.Context) error {
 	if err := s.Committer.ResolveSwap(ctx); err != nil {
 		return err
 	}
+	if err := s.removeExpiredBranches(ctx); err != nil {
+		return err
+	}
 	compactedTxid := s.Committer.Manifest().Compacted.Txid
 	remainingCount := maxOrphanCount
 	for keys, err := range garbage.ListKeys(ctx, s.Tenant.DataStore, s.Tenant.ID.KeyPrefix(), sweepBatchSize) {
@@ -59,6 +63,23 @@ func (s *Sweeper) SweepOrphans(ctx context.Context) error {
 	return nil
 }
 
+// removeExpiredBranches leaves their objects to the sweep.
+func (s *Sweeper) removeExpiredBranches(ctx context.Context) error {
+	current := s.Committer.Manifest()
+	if !slices.ContainsFunc(current.Branches, func(branch manifest.Branch) bool { return branch.HasExpired(current) }) {
+		return nil
+	}
+	return s.Committer.Update(ctx, func(m *manifest.Manifest) error {
+		m.Branches = slices.DeleteFunc(m.Branches, func(branch manifest.Branch) bool {
+			if branch.HasExpired(m) {
+				m.AddGarbage(manifest.Garbage{Keys: []string{catalog.BranchKey(m.Tenant, branch.Revision)}}, s.Tenant.Clock.Now())
+			}
+			return branch.HasExpired(m)
+		})
+		return nil
+	})
+}
+
 // sweepKeys makes up to maxCount of keys garbage. compactedTxid was read before they were listed.
 func (s *Sweeper) sweepKeys(ctx context.Context, keys []string, compactedTxid chain.Txid, maxCount int) (addedCount int, _ error) {
 	pieces, err := s.Chain.ListPieces(ctx, s.Committer.Manifest())
@@ -66,8 +87,12 @@ func (s *Sweeper) sweepKeys(ctx context.Context, keys []string, compactedTxid ch
 		return 0, err
 	}
 	inspected, orphans := s.Committer.Manifest(), map[string]bool{}
+	branchKeys, err := garbage.ListBranchKeys(ctx, s.Tenant.DataStore, inspected)
+	if err != nil {
+		return 0, err
+	}
 	for _, key := range keys {
-		if !mayGainReference(inspected, compactedTxid, key) && !isInLostRange(inspected, key) {
+		if !branchKeys[key] && !mayGainReference(inspected, compactedTxid, key) && !isInLostRange(inspected, key) {
 			orphans[key] = true
 		}
 	}

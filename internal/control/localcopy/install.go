@@ -96,7 +96,7 @@ func (c *Copy) installSparse(source *restore.Pages, isShared bool, priority reso
 func estimateRestoreBytes(current *manifest.Manifest, position chain.Position) int64 {
 	sizeBytes := int64(position.PageCount) * int64(current.PageSize)
 	if !current.IsTombstone() {
-		for _, ref := range current.CurrentGeneration().Segments {
+		for _, ref := range current.GetReplayedGeneration().Segments {
 			sizeBytes += ref.StoredBytes()
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"bilberry.dev/bilberry/internal/backup/compaction"
 	"bilberry.dev/bilberry/internal/backup/generation"
 	"bilberry.dev/bilberry/internal/backup/verify"
 	"bilberry.dev/bilberry/internal/base/chain"
@@ -19,8 +20,8 @@ import (
 	"bilberry.dev/bilberry/internal/store/clusterrecord"
 	"bilberry.dev/bilberry/internal/store/deletion"
 	"bilberry.dev/bilberry/internal/store/garbage"
-	"bilberry.dev/bilberry/internal/store/layout"
 	"bilberry.dev/bilberry/internal/store/register"
+	"bilberry.dev/bilberry/internal/store/snapshot"
 )
 
 // ownershipEpochStep exceeds the changes of owner that a copy can have missed, whose witnesses and markers it may have.
@@ -99,10 +100,8 @@ func (r *recovery) writeManifest(ctx context.Context, t *tenant) error {
 // finishManifest adds the segments of the plan and the gap, and gives the tenant to the recovery's stream.
 func (r *recovery) finishManifest(ctx context.Context, t *tenant) error {
 	m := t.next
+	m.Branches = m.ListBranches()
 	m.Owner.Stream, m.Owner.Epoch, m.Mirror = r.stream, m.Owner.Epoch+ownershipEpochStep, nil
-	for index := range m.Garbage {
-		m.Garbage[index].Keys = slices.DeleteFunc(m.Garbage[index].Keys, layout.MirrorBranch.Matches)
-	}
 	if m.IsTombstone() {
 		m.EndHistoryAt(m.Compacted, m.Owner.ClosedTime)
 		return nil
@@ -116,8 +115,17 @@ func (r *recovery) finishManifest(ctx context.Context, t *tenant) error {
 		Key: register.CopyKeys(catalog.ManifestKey(t.id))[0],
 	}
 	gap.Base.Txid, gap.Base.Time = last.Txid+gap.Distance, max(r.now, gap.FromTime+1, m.Horizon.Time)
+	isShared := canShareSnapshot(m)
 	m.AddGap(gap, 0, generation.NewID(r.now), r.now)
+	m.CurrentGeneration().IsShared = isShared
 	return verify.UpdateLostRanges(ctx, r.store, m, gap.Base)
+}
+
+// canShareSnapshot reports whether the current generation of m is an undamaged path to its end, from which single pages can be read.
+func canShareSnapshot(m *manifest.Manifest) bool {
+	current := *m.CurrentGeneration()
+	return len(m.Damaged) == 0 && m.HasUsableSnapshot(current) && snapshot.IsIndexed(*current.Snapshot) &&
+		current.End() == m.Compacted && compaction.HasOnlyLayers(current)
 }
 
 // retireFormerNodes keeps new nodes from contacting the original's, and from continuing or collecting their streams.

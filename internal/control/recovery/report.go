@@ -40,7 +40,7 @@ type TenantReport struct {
 	CompleteThrough time.Time `json:"complete_through,omitzero"`
 	// Lost has the ranges before LastTxid that do not restore.
 	Lost []adminapi.Range `json:"lost,omitempty"`
-	// Branches has the mirror's branches, whose objects the new cluster does not keep.
+	// Branches has the mirror's branches, which the new cluster keeps until they expire.
 	Branches []uint64 `json:"branches,omitempty"`
 }
 
@@ -89,10 +89,8 @@ func (r *recovery) describeTenant(t *tenant) (entry TenantReport, isReported boo
 	if m.IsTombstone() {
 		return entry, false
 	}
-	if state := t.original.Manifest.Mirror; state != nil {
-		for _, branch := range state.Branches {
-			entry.Branches = append(entry.Branches, branch.Revision)
-		}
+	for _, branch := range t.original.Manifest.ListBranches() {
+		entry.Branches = append(entry.Branches, branch.Revision)
 	}
 	if entry.State = StateLive; m.IsDeleted() {
 		entry.State = StateDeleted

@@ -83,6 +83,8 @@ type Manifest struct {
 	Hold         *Hold        `json:"hold,omitempty"`
 	Garbage      []Garbage    `json:"garbage,omitempty"`
 	Verification Verification `json:"verification,omitzero"`
+	// Branches, oldest first, are those that `cluster recover` has found in the mirror. Use ListBranches.
+	Branches []Branch `json:"branches,omitempty"`
 	// Mirror is nil except in a mirror.
 	Mirror *MirrorState `json:"mirror,omitempty"`
 
@@ -155,6 +157,7 @@ type Generation struct {
 	Superseded bool          `json:"superseded,omitempty"`
 	Segments   []segment.Ref `json:"segments,omitempty"`
 	// IsShared is set on the first generation of a fork that takes no snapshot, and keeps reading its source's objects.
+	// After `cluster recover`, it is also set on a generation that keeps reading its predecessor's.
 	IsShared bool `json:"shared,omitempty"`
 	// Ancestors lists, nearest first, the tenants beyond Parent that held a shared base when the fork was made.
 	// It only lets a reader fetch their manifests at once.

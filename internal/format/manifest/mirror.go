@@ -24,6 +24,31 @@ type Branch struct {
 	Last     chain.Position `json:"last"`
 }
 
+// HasExpired reports whether the horizon and the generations of m have passed each point of b.
+func (b Branch) HasExpired(m *Manifest) bool {
+	return m.IsTombstone() || b.Last.Time < m.Horizon.Time && b.Last.Txid < max(m.OldestBase().Txid, m.Horizon.Txid)
+}
+
+// ListBranches returns the branches that m has inherited, and then those of its mirror.
+func (m *Manifest) ListBranches() []Branch {
+	if m.Mirror == nil {
+		return m.Branches
+	}
+	return slices.Concat(m.Branches, m.Mirror.Branches)
+}
+
+// GetReplayedGeneration returns the current generation. One that shares the snapshot of
+// its predecessor is joined with that, so that the result has all that its end replays.
+func (m *Manifest) GetReplayedGeneration() Generation {
+	count := len(m.Generations)
+	if count < 2 || !m.Generations[count-1].IsShared {
+		return m.Generations[count-1]
+	}
+	joined := m.Generations[count-2]
+	joined.Segments = slices.Concat(joined.Segments, m.Generations[count-1].Segments)
+	return joined
+}
+
 // EndHistoryAt makes m end at last, which is the base of a generation or the end of a segment, and
 // independent of every stream. closedTime is exceeded by the commit time of every later transaction.
 func (m *Manifest) EndHistoryAt(last chain.Position, closedTime chain.Time) {

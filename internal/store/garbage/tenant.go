@@ -23,7 +23,7 @@ import (
 const batchSize = 1000
 
 // ProveUnreferenced yields the objects of the garbage of current that was removed by cutoff and that isReplaced
-// accepts, except held ones. Those behind a chunk list or archive that is already gone are left to the orphan sweep.
+// accepts, except those of Held and of branches. Those behind a chunk list or archive that is already gone are left to the orphan sweep.
 func ProveUnreferenced(
 	ctx context.Context, store objectstore.Store, current *catalog.Verified, cutoff chain.Time, isReplaced func(manifest.Garbage) bool,
 ) iter.Seq2[deletion.Proof, error] {
@@ -33,12 +33,18 @@ func ProveUnreferenced(
 			yield(deletion.Proof{}, err)
 			return
 		}
+		branchKeys, err := ListBranchKeys(ctx, store, m)
+		if err != nil {
+			yield(deletion.Proof{}, err)
+			return
+		}
 		var batch []string
 		for _, entry := range m.Garbage {
 			if entry.RemovedAt > cutoff || !isReplaced(entry) {
 				continue
 			}
 			for keys, err := range listEntryKeys(ctx, store, entry, m.Held) {
+				keys = slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return branchKeys[key] })
 				if batch = append(batch, keys...); err == nil && len(batch) < batchSize {
 					continue
 				}
@@ -146,6 +152,11 @@ func ProveDataExpired(ctx context.Context, store objectstore.Store, current *cat
 		}
 		if !m.IsTombstone() || len(m.Pins) > 0 {
 			return
+		}
+		for _, branch := range m.Branches {
+			if !yield(proveOwnKeys(m.Tenant, layout.DeleteWithTenant, []string{catalog.BranchKey(m.Tenant, branch.Revision)}), nil) {
+				return
+			}
 		}
 		prefix := m.Tenant.KeyPrefix()
 		if m.GetState() == manifest.Fence {

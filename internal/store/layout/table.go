@@ -28,7 +28,7 @@ var (
 	Attempt           = &Kind{"attempt_record", "attempts/*", "BBAT", Immutable, CopyEvidence, DeleteAged, nil}
 	StopMarker        = &Kind{"stop_marker", "writer-stops/*", "", Replaceable, CopyEvidence, DeleteWithCluster, nil}
 	MoveMarker        = &Kind{"move_marker", "store-moves/*/*", "", Replaceable, NotCopied, DeleteWithCluster, nil}
-	MirrorBranch      = &Kind{"mirror_branch", "mirror-branches/*/*", "BBRG", Immutable, NotCopied, DeleteUnreferenced, nil}
+	MirrorBranch      = &Kind{"mirror_branch", "mirror-branches/*/*", "BBRG", Immutable, CopyData, DeleteUnreferenced | DeleteWithTenant, nil}
 	MirrorIndex       = &Kind{"mirror_index", "mirror-streams/*/*/index", "BBMI", Register, NotCopied, DeleteWithCluster, nil}
 	MirrorData        = &Kind{"mirror_data", "mirror-streams/*/*/data/*", "BBLK", Immutable, NotCopied, DeleteUnreferenced | DeleteWithCluster, nil}
 	ClusterRecord     = &Kind{"cluster_record", "cluster", "", Register, NotCopied, DeleteNever, nil}

@@ -1,0 +1,82 @@
+package mirror_test
+
+import (
+	"errors"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/tools/devcluster"
+)
+
+// tryRestoreFromAnyBranch returns nil if the target's manifest of id, or one of its branches, restores expected.
+func (f *fixture) tryRestoreFromAnyBranch(id chain.TenantID, expected state) error {
+	stored, err := catalog.ReadManifest(f.t.Context(), f.openTarget(), id)
+	require.NoError(f.t, err)
+	selections := [][]string{selectTxid(expected)}
+	for _, branch := range stored.Manifest.ListBranches() {
+		selections = append(selections, append(selectTxid(expected), "--branch", strconv.FormatUint(branch.Revision, 10)))
+	}
+	var errs []error
+	for _, arguments := range selections {
+		restored, err := f.restoreFrom(f.target, formatID(id), arguments...)
+		if errs = append(errs, err); err == nil {
+			require.Equal(f.t, expected, restored)
+			return nil
+		}
+	}
+	return errors.Join(errs...)
+}
+
+func TestRunningClusterAndMirrorLoseNoCommitWithTheBucket(t *testing.T) {
+	f := startFixture(t, devcluster.Options{})
+	f.startProcess(f.newMirrorCommand("--gc-grace", "1s"))
+	tenants := map[string]chain.TenantID{}
+	for _, name := range []string{"first", "second", "third"} {
+		tenants[name] = f.createTenant(name)
+		f.insertRows(name, 1)
+		f.compactTenants(name)
+		f.publishRows(name, 1)
+	}
+	waitForHistories := func() {
+		for _, id := range tenants {
+			for _, expected := range f.histories[id] {
+				f.waitUntil(func() error { return f.tryRestoreFromAnyBranch(id, expected) })
+			}
+		}
+	}
+	waitForHistories()
+	for name := range tenants {
+		f.insertRows(name, 1) // The mirror may lack it.
+	}
+
+	require.NoError(t, f.openSource().Delete(t.Context(), f.listSourceKeys()...))
+	for name := range tenants {
+		var last state
+		f.waitUntil(func() (err error) {
+			if last, err = f.tryCommit(name, insertStatement); err == nil {
+				_, err = f.admin.VerifyTenant(t.Context(), name)
+			}
+			if err == nil {
+				_, err = f.admin.SyncTenant(t.Context(), name)
+			}
+			return err
+		})
+		// Each commit adds one row, after the one that creates the table.
+		result, err := f.admin.ExecuteSQL(t.Context(), name, "SELECT rowid FROM items")
+		require.NoError(t, err)
+		require.Len(t, result.Rows, int(last.Txid)-1)
+	}
+	waitForHistories()
+	for name := range tenants {
+		last := f.publishRows(name, 1)
+		f.waitUntil(func() error {
+			_, err := f.restoreFrom(f.target, name, selectTime(last.Timestamp)...)
+			return err
+		})
+		f.requireRestore(last, name)
+	}
+}
