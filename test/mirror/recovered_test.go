@@ -82,12 +82,15 @@ func TestRecoveredClusterAndItsMirrorKeepABranchWhoseObjectsTheTenantHasReplaced
 	f.mirrorOnce()
 	rollBack()
 	f.histories[id] = f.histories[id][:2]
-	f.insertRows("shop", 3)
-	f.compactTenants("shop")
+	// With the segment that the recovery writes, the generation has the 8 that are merged again.
+	for range 6 {
+		f.insertRows("shop", 1)
+		f.compactTenants("shop")
+	}
+	f.publishRows("shop", 1)
 	branch := []string{"--branch", strconv.FormatUint(f.mirrorOnce().Tenants[0].Branches[0], 10)}
-	f.recoverWithSettings(id, map[string]string{"gc_grace": "1s", "compaction_interval": "1s"})
+	f.recoverWithSettings(id, map[string]string{"gc_grace": "1s"})
 
-	f.requireSuccess(f.admin.SnapshotTenant(t.Context(), "shop"))
 	f.waitUntil(func() error {
 		f.compactTenants("shop")
 		if m := f.readSourceManifest(id); m.Generations[0].Segments[0].Objects[0].Key == sharedSegment || len(m.Garbage) > 0 {
