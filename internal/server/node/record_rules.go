@@ -128,6 +128,10 @@ func (a applicant) checkLocation(observed clusterrecord.Observation) *refusal {
 	isAtOwnURL := a.isUpgrading || a.accepted != nil && a.accepted.StoreEpoch == record.StoreEpoch && a.accepted.HasURL(a.storeURL)
 	switch {
 	case record.Anchors.Matches(observed.Anchors), a.accepted != nil && a.accepted.Anchors.Matches(observed.Anchors):
+	case observed.IsCopy() && a.isUpgrading && !record.HasURL(a.storeURL):
+		// The earlier release may be serving this bucket, so a recovery is no remedy.
+		return a.newMismatch("the bucket is a copy of %s, with the record of an abandoned upgrade. If an earlier release has moved "+
+			"the cluster to this bucket, delete its objects cluster.0 and cluster.1. Otherwise correct store_url", record.URLs[0])
 	case observed.IsCopy():
 		return a.newMismatch("the bucket is a copy of %s. Correct store_url, or make the copy a new cluster with `bilberry cluster recover`",
 			record.URLs[0])
