@@ -41,7 +41,7 @@ export async function parseTypedTime(text, signal) {
   const zone = zoneNamePattern.exec(text)?.[0] ?? getZone();
   const offset = formatOffset(zone, getServerTime());
   /** @type {{timestamp: string, local?: boolean}} */
-  const { timestamp, local } = await callApi("time", { query: { text: text.replace(zoneNamePattern, "local"), zone, offset }, signal });
+  const { timestamp, local } = await callApi("time", { query: { text: text.replace(zoneNamePattern, "local"), offset }, signal });
   if (!local) return timestamp;
   // A Date would drop the digits after the milliseconds.
   const [, seconds, fraction] = /^(.{19})(.*)Z$/.exec(timestamp) ?? [];
