@@ -140,6 +140,24 @@ var invalidHistories = map[Check]map[string]func(*fixture){
 			f.addFault(history.ClassProcess, "kill").Node = "node-1"
 			setFailure(f.addTimestampAnswer(getCommitTime(2), 2), history.Refused, history.CodeTimestampUncertain)
 		},
+		"a time is uncertain after a crash of the store": func(f *fixture) {
+			f.addFault(history.ClassStore, "store_kill")
+			setFailure(f.addTimestampAnswer(getCommitTime(2), 2), history.Refused, history.CodeTimestampUncertain)
+		},
+		"a time after the recovery from a crash of every node is uncertain": func(f *fixture) {
+			f.addFault(history.ClassProcess, "kill_all").End -= time.Second
+			f.addWrite()
+			f.addReceipt(history.KindResolve, 4)
+			setFailure(f.addTimestampAnswer(getCommitTime(4), 4), history.Refused, history.CodeTimestampUncertain)
+		},
+		"a time long before a crash of every node is uncertain": func(f *fixture) {
+			f.addStatus(history.KindStatus, 3).BackupTime = getCommitTime(3)
+			for range clockCheckDelay / time.Second {
+				f.addView(history.KindRead, 3)
+			}
+			f.addFault(history.ClassProcess, "kill_all")
+			setFailure(f.addTimestampAnswer(getCommitTime(2), 2), history.Refused, history.CodeTimestampUncertain)
+		},
 		"a retained txid has expired": func(f *fixture) {
 			setFailure(f.addReceipt(history.KindDownload, 1), history.Refused, history.CodePointExpired)
 		},

@@ -1,7 +1,6 @@
 package judge
 
 import (
-	"regexp"
 	"slices"
 	"time"
 
@@ -38,7 +37,7 @@ func (t *tenant) checkRestores() {
 		case len(reply.LeftoverFiles) > 0:
 			t.addViolation(CheckRestorable, "%s left the files %q (error: %v)", event, reply.LeftoverFiles, event.Error)
 		case !event.IsAcknowledged():
-			if !t.isFailureAllowed(event, published.includes(event, t.baseTxid)) {
+			if !t.isFailureAllowed(event, published) {
 				t.addViolation(CheckRestorable, "%s failed with %v", event, event.Error)
 			}
 		case event.Point.Txid != nil && reply.Txid != *event.Point.Txid:
@@ -55,34 +54,14 @@ func (t *tenant) mayBeAbsent(event *history.Event) bool {
 	})
 }
 
-// clockFaultPattern matches the external faults that can move or stop a clock. Local nodes share one.
-var clockFaultPattern = regexp.MustCompile(`clock|pause|suspend`)
-
-var crashPattern = regexp.MustCompile(`kill|power|crash|_disk`)
-
-// hasCrashOfSeveralNodes reports whether an owner and a replica of its log may have been down together before event ended.
-func (t *tenant) hasCrashOfSeveralNodes(event *history.Event) bool {
-	crashes := slices.DeleteFunc(slices.Clone(t.byKind[history.KindFault]), func(fault *history.Event) bool {
-		return fault.Start > event.End || !crashPattern.MatchString(fault.Name)
-	})
-	return slices.ContainsFunc(crashes, func(crash *history.Event) bool {
-		// A fault without a node concerns all, and the end of an external one is unknown.
-		return crash.Node == "" || slices.ContainsFunc(crashes, func(other *history.Event) bool {
-			return other.Node != crash.Node && (other.Overlaps(crash) || other.FaultClass == history.ClassExternal)
-		})
-	})
-}
-
-func (t *tenant) isFailureAllowed(event *history.Event, isPublished bool) bool {
+func (t *tenant) isFailureAllowed(event *history.Event, published publication) bool {
 	switch code := event.GetErrorCode(); {
 	case isDamageFailure(event), code == history.CodeTenantNotFound:
 		return true // They have their own checks.
 	case code == history.CodeNotBackedUp:
-		return !isPublished
+		return !published.includes(event, t.baseTxid)
 	case code == history.CodeTimestampUncertain:
-		return slices.ContainsFunc(t.byKind[history.KindFault], func(fault *history.Event) bool {
-			return fault.FaultClass == history.ClassExternal && clockFaultPattern.MatchString(fault.Name)
-		}) || t.hasCrashOfSeveralNodes(event)
+		return t.mayBeUncertain(event, published)
 	case code == history.CodePointExpired:
 		return event.Point.Timestamp != nil && event.Point.Timestamp.Before(t.findCreationTime())
 	case event.Kind != history.KindRestore:

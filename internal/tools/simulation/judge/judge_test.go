@@ -222,6 +222,11 @@ func TestRules(t *testing.T) {
 			b.Downtimes = []history.Downtime{{Machine: "a", Start: b.now}, {Machine: "b", End: b.Calls[0].End}}
 			b.addUncertainTime(1, 2)
 		}, []string{"false_uncertainty"}},
+		"a timestamp after the recovery from the crash of two nodes is uncertain": {func(b *builder) {
+			b.Downtimes = []history.Downtime{{Machine: "a", Start: b.now}, {Machine: "b", Start: b.now}}
+			b.addState(history.Write, 3, "2,3,4,")
+			b.addUncertainTime(1, 3)
+		}, []string{"false_uncertainty"}},
 		"a timestamp is uncertain after a clock fault": {func(b *builder) {
 			b.ClockFaults = []time.Time{b.now}
 			b.addUncertainTime(1, 2)

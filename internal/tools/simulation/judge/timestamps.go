@@ -105,6 +105,7 @@ const clockCheckDelay = 10 * time.Second
 
 // mayLackClockEvidence reports whether two machines were down around the commits that call leaves
 // in doubt: after the last write that it takes for certain, and before those commits were published and checked.
+// The timestamp must also precede the recovery from one of those downtimes.
 func (j *Judge) mayLackClockEvidence(t *tenant, call *history.Call) bool {
 	var start time.Time
 	for _, observed := range t.heads {
@@ -120,13 +121,14 @@ func (j *Judge) mayLackClockEvidence(t *tenant, call *history.Call) bool {
 			end = checkedAt
 		}
 	}
-	machines := map[string]bool{}
+	machines, precedesRecovery := map[string]bool{}, false
 	for _, downtime := range j.history.Downtimes {
 		if downtime.Start.Before(end) && (downtime.End.IsZero() || downtime.End.After(start)) {
 			machines[downtime.Machine] = true
+			precedesRecovery = precedesRecovery || !t.hasWriteBetween(downtime.Start, call.Point.Time.AsTime())
 		}
 	}
-	return len(machines) >= 2
+	return len(machines) >= 2 && precedesRecovery
 }
 
 // MayHaveExpired reports whether the retention of the tenant id permits point to be gone at now.
