@@ -18,6 +18,7 @@ import (
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/register"
 	"bilberry.dev/bilberry/internal/store/timerecord"
+	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 )
@@ -263,14 +264,28 @@ func TestCrashThatAReplicaSurvivesLeavesTheDowntimeExact(t *testing.T) {
 	}
 }
 
+func TestStepOfEveryClockBetweenTwoProcessesOfOneBootSelectsNoOtherCommit(t *testing.T) {
+	runTimeline(t, 1, func(l *timeline) {
+		l.restartAllNodes(func() { // The machine stays on.
+			time.Sleep(time.Minute)
+			l.setClockErrors(-20*time.Second, -20*time.Second)
+		})
+		l.commitRows(2)
+		time.Sleep(time.Minute)
+		knownbug.ExpectFailure(l.t, "j9", `selects txid \d+, expected`, l.findWrongAnswer(l.samples[0]))
+	})
+}
+
 // Assumption A2: with every clock wrong by the same amount, a timestamp selects by the store's clock.
 func TestTimestampsFollowTheStoreClockIfEveryClockIsEquallyWrong(t *testing.T) {
 	const clockError = -20 * time.Second
 	runTimeline(t, 1, func(l *timeline) {
-		l.restartAllNodes(func() {
-			time.Sleep(time.Minute)
-			l.setClockErrors(clockError, clockError)
-		})
+		restorePower := l.owner.CutPower(1)
+		time.Sleep(time.Minute)
+		l.setClockErrors(clockError, clockError)
+		restorePower()
+		l.waitUntilReady(l.owner)
+		l.waitForStatus()
 		l.commitRows(2)
 		for _, sample := range l.samples {
 			require.True(l.t, l.checkSample(timeSample{sample.trueTime.Add(clockError), sample.txid}))

@@ -70,6 +70,11 @@ func (t *Times) GetCheckedTime(closedTime chain.Time) chain.Time {
 	return cmp.Or(t.UncheckedAfter, closedTime)
 }
 
+// IsUnchecked reports whether the store's clock has neither shown nor ruled out a pause before a published commit at commitTime.
+func (t *Times) IsUnchecked(commitTime chain.Time) bool {
+	return t != nil && t.UncheckedAfter != 0 && commitTime > t.UncheckedAfter
+}
+
 // WithTenants returns a copy of t with other Tenants.
 func (t *Times) WithTenants(tenants TenantRanges) *Times {
 	var changed Times

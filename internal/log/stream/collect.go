@@ -153,10 +153,11 @@ func readCompactedTxids(ctx context.Context, index *pack.Index, getCompactedTxid
 
 // removeCompacted drops compacted pieces, and detached tenants that have none left. The attached
 // tenants of an abandoned stream stay, because claiming one needs its head and closed time.
+// A tenant with an unchecked commit stays too, because a seal must give that commit a range.
 func removeCompacted(index *pack.Index, compactedTxids map[chain.TenantID]chain.Txid) (changed bool) {
 	for id, txid := range compactedTxids {
 		changed = index.DropCompacted(id, txid) || changed
-		if tenant, ok := index.Tenants[id]; ok && !tenant.Attached && !tenant.HasPieces() {
+		if tenant, ok := index.Tenants[id]; ok && !tenant.Attached && !tenant.HasPieces() && !index.Times.IsUnchecked(tenant.Head.Time) {
 			delete(index.Tenants, id)
 			changed = true
 		}

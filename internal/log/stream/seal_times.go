@@ -90,11 +90,8 @@ func findCheckedTime(index *pack.Index, found unindexedSlots) chain.Time {
 
 // addUncheckedHeads adds the published commits that only slow answers of the store have followed.
 func addUncheckedHeads(recovered *timerecord.RecoveredCommits, index *pack.Index) {
-	if index.Times == nil || index.Times.UncheckedAfter == 0 {
-		return
-	}
 	for id, tenant := range index.Tenants {
-		if tenant.Head.Time > index.Times.UncheckedAfter {
+		if index.Times.IsUnchecked(tenant.Head.Time) {
 			recovered.AddUncheckedCommits(id, index.Times.UncheckedAfter+1, tenant.Head.Time)
 		}
 	}

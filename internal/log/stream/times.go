@@ -13,6 +13,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
+	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
@@ -72,6 +73,18 @@ func (w *Writer) addUnstoredRanges(ctx context.Context, next *pack.Index, option
 	}
 	next.Times = next.Times.WithTenants(next.Times.Tenants.Merge(unstored))
 	return nil
+}
+
+// publishLateRanges publishes the ranges of former tenants while the stream has no tenant, and so no heartbeat packs.
+func (w *Writer) publishLateRanges(ctx context.Context, options Options) error {
+	for contextutil.Sleep(ctx, options.HeartbeatInterval) {
+		if !w.getCutterInput().hasTenants && len(options.TimeRecorder.ListUnstored()) > 0 {
+			if err := w.PublishPack(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	return ctx.Err()
 }
 
 // forwardRanges moves the pending ranges to the manifests until ctx ends.

@@ -97,6 +97,9 @@ func (w *Writer) Run(ctx context.Context, log Log, options Options) error {
 	group.Go(func() error { return packPublisher.run(ctx) })
 	group.Go(func() error { return packCollector.run(ctx) })
 	group.Go(func() error { return w.maintainIndex(ctx, log, options) })
+	if options.TimeRecorder != nil {
+		group.Go(func() error { return w.publishLateRanges(ctx, options) })
+	}
 	if options.ForwardRanges != nil {
 		group.Go(func() error { return w.forwardRanges(ctx, options.ForwardRanges) })
 	}
