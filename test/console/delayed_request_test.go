@@ -13,6 +13,9 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/server/client"
 )
 
 func TestDelayedRestoreDoesNotRunAfterItsRepetitionWasRefused(t *testing.T) {
@@ -39,6 +42,9 @@ func TestDelayedRestoreDoesNotRunAfterItsRepetitionWasRefused(t *testing.T) {
 		held.Body = io.NopCloser(bytes.NewReader(body))
 		delayed <- held
 		assert.NoError(t, owner.Kill())
+		// Until the console's node has noticed that, the repetition could be sent on a dead connection and have an unknown outcome.
+		_, err = client.New(target.String(), f.Info.AdminToken, client.Options{}).GetStatus(t.Context(), "shop")
+		assert.Equal(t, failure.Unavailable, failure.CodeOf(err), err)
 		panic(http.ErrAbortHandler)
 	}))
 	t.Cleanup(proxy.Close)
