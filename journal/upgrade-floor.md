@@ -17,7 +17,7 @@ Every writer asked a gate whether formats 2, 3 and 4 were allowed, and kept a se
 
 `enforceFormatFloor` runs after the node's registration and before it touches its data directory. It probes, raises the silent nodes' records to version 4, and probes again. Raising first would strand a cluster whose operator tried one node by mistake. Without the second probe, an old node could start between the first and the write. Registering first tells a new node that waits from an old one, so that nodes which start together do not wait for each other. Release 0.1 has no handshake, so the check also asks for its probe route.
 
-A paused old process counts as stopped. If it resumes, it gets no tenant and no log, cannot register again, and `/healthz` names it. The manual tells the operator to check that each process has exited.
+A paused old process counts as stopped. If it resumes, upgraded nodes give it no tenant and no log, it cannot register again, and `/healthz` names it unless it is of 0.1. Two that resume together [keep serving their own tenants](upgrade-trial.md). The manual tells the operator to check that each process has exited.
 
 Cost: one listing and one read of each node's record in a start, only until the cluster writes format 5. Nothing on a commit.
 
