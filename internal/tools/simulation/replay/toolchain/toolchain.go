@@ -72,6 +72,8 @@ func listRandomnessEdits() []overlay.Edit {
 	return []overlay.Edit{
 		replace("runtime/select.go", "cheaprandn(uint32(norder + 1))", "replayRand() % uint64(norder+1)"),
 		replace("runtime/time.go", "t.rand = cheaprand()", "t.rand = uint32(replayRand())"),
+		// A pending stack scan leaves stopped timers in the heap, and only a timer that is added again draws a value.
+		insertAfter("runtime/time.go", "if gp.preemptStop", "&& !replay.controls(gp)"),
 		replace("math/rand/rand.go", " runtime.rand\n", " runtime.replayRand\n"),
 		replace("math/rand/v2/rand.go", " runtime.rand\n", " runtime.replayRand\n"),
 		// Map seeds and iteration offsets draw nothing, so a cache that the collector empties changes no schedule.
