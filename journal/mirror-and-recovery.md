@@ -39,6 +39,8 @@ While the source's `compacted` or version is behind, the mirror holds. Following
 - **Listings.** It waits until a listing shows a probe written after its fence. That covers a listing that lags, not one that omits arbitrary keys.
 - **Not read.** A full restore of each tenant would take hours, so objects are checked by size.
 - **Archives.** They were first left to the audits. Under a load with many rewinds, `rclone sync` often left a copy without an archive that a manifest named: the report said `live`, and the tenant or its shared forks got no owner. Recovery now reads each archive, and moves the generations of an incomplete one back into the manifest. For a missing one it takes another version, or the generations of the other manifest copy or the witness, which a tool has fetched at another time.
+- **Damaged tenants.** They first waited for `node accept-loss` of the recovery's node, which the health check also advised to start. No disk has their database, so recovery now records them as unrepairable, and a node claims them. An object with the right size and wrong content still leads to that advice.
+- **Shared forks.** After the source was emptied, their owners marked their bases as lost, and the mirror copied the marks: 14 forks in one trial, of which every point restored. Recovery removes such a mark if the parent's point restores.
 - **Names.** The newest tenant of a name first won even if it was deleted, so one node's fast clock could delete the live holder. A live tenant now wins; at worst a deletion during the copy is lost.
 
 A first version recorded former holders beside the bindings, and lost one when the stale binding still selected it. They now follow the bindings.

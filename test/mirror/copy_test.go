@@ -164,11 +164,32 @@ func TestTenantWithoutARestorableStateKeepsItsNameAndAForkOfALostPointDoesNot(t 
 	f.forkTenant("shop", "preview", "1h")
 	_, err := f.admin.CreateTenant(t.Context(), "damaged", adminapi.CreateRequest{})
 	requireCode(t, failure.TenantExists, err)
+	// Its owner regenerates the snapshot of the empty database.
+	f.waitUntil(func() error {
+		_, err := f.admin.ExecuteSQL(t.Context(), "damaged", "SELECT * FROM items")
+		return err
+	})
+}
+
+func TestDamagedTenantGetsAnOwnerAndCanBeDeleted(t *testing.T) {
+	f := startFixture(t, devcluster.Options{NodeCount: 1})
+	id := f.createTenant("shop")
+	f.compactTenants("shop")
+	f.copyObjectsExcept("streams/", layout.Snapshot.FormatKey(id), layout.Segment.FormatKey(id))
+	f.destroyCluster()
+
+	require.Equal(t, recovery.StateDamaged, findTenant(f.recoverTarget(), id).State)
+	f.startRecoveredCluster(1, nil)
 	f.waitUntil(func() error {
 		health, err := f.admin.GetHealth(t.Context())
-		if err == nil && !slices.Contains(health.WaitingTenants, "damaged") {
+		if err == nil && !slices.Contains(health.Problems, "the backups of 1 tenants are not known to restore") {
 			return fmt.Errorf("the health is %+v", health)
 		}
 		return err
 	})
+	_, err := f.admin.ExecuteSQL(t.Context(), "shop", "SELECT 1")
+	requireCode(t, failure.ObjectMissing, err)
+	assert.Equal(t, recovery.StateDamaged, findTenant(f.recoverTarget(), id).State)
+	f.requireSuccess(f.admin.DeleteTenant(t.Context(), "shop"))
+	f.createTenant("shop")
 }

@@ -1,6 +1,7 @@
 package mirror_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/layout"
 	"bilberry.dev/bilberry/internal/store/register"
+	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 	"bilberry.dev/bilberry/internal/tools/devcluster"
 )
 
@@ -23,6 +25,17 @@ func (f *fixture) readSourceManifest(id chain.TenantID) *manifest.Manifest {
 	stored, err := catalog.ReadManifest(f.t.Context(), f.openSource(), id)
 	require.NoError(f.t, err)
 	return stored.Manifest
+}
+
+func (f *fixture) editTargetManifest(id chain.TenantID, edit func(*manifest.Manifest)) {
+	value, err := register.Read(f.t.Context(), f.openTarget(), catalog.ManifestKey(id))
+	require.NoError(f.t, err)
+	m, err := manifest.Decode(value.Data)
+	require.NoError(f.t, err)
+	edit(m)
+	data, err := manifest.Encode(m)
+	require.NoError(f.t, err)
+	f.requireSuccess(register.Overwrite(f.t.Context(), f.openTarget(), catalog.ManifestKey(id), value, 0, data))
 }
 
 // writeNextArchive adds generations until the owner has written an archive, and returns the manifest with it.
@@ -134,14 +147,9 @@ func TestRecoveryKeepsALiveTenantWhoseNameHadAHolderWithALaterClock(t *testing.T
 	live := f.createTenant("shop")
 	f.mirrorOnce()
 	f.destroyCluster()
-	value, err := register.Read(t.Context(), f.openTarget(), catalog.ManifestKey(former))
-	require.NoError(t, err)
-	skewed, err := manifest.Decode(value.Data)
-	require.NoError(t, err)
-	skewed.CreatedAt, skewed.DeletedAt = skewed.CreatedAt.Add(time.Minute), skewed.DeletedAt.Add(time.Minute)
-	data, err := manifest.Encode(skewed)
-	require.NoError(t, err)
-	f.requireSuccess(register.Overwrite(t.Context(), f.openTarget(), catalog.ManifestKey(former), value, 0, data))
+	f.editTargetManifest(former, func(m *manifest.Manifest) {
+		m.CreatedAt, m.DeletedAt = m.CreatedAt.Add(time.Minute), m.DeletedAt.Add(time.Minute)
+	})
 
 	report := f.recoverTarget()
 	require.Equal(t, recovery.StateLive, findTenant(report, live).State)
@@ -171,4 +179,64 @@ func TestRecoveredClusterHasTheArchivedHistoryThatOnlyTheSourceHadLost(t *testin
 		assert.Empty(t, tenant.Lost, tenant.Name)
 		f.requireExactPrefix(tenant)
 	}
+}
+
+func TestRecoveredForkHasTheSharedHistoryThatOnlyTheSourceHadLost(t *testing.T) {
+	f := startFixture(t, devcluster.Options{NodeCount: 1})
+	source := f.createTenant("shop")
+	f.insertRows("shop", 1)
+	f.compactTenants("shop")
+	fork := f.forkTenant("shop", "preview", "1h")
+	f.insertRows("preview", 2)
+	f.compactTenants("preview")
+	f.mirrorOnce()
+	// The owner of the fork writes this mark after the source bucket has been emptied.
+	mark := manifest.Damage{
+		Key: f.readSourceManifest(source).Generations[0].Segments[0].Objects[0].Key, Kind: manifest.KindSnapshot,
+		Code: failure.ObjectMissing, Generation: f.readSourceManifest(fork).Generations[0].ID,
+	}
+	f.destroyCluster()
+	f.editTargetManifest(fork, func(m *manifest.Manifest) { m.Damaged = append(m.Damaged, mark) })
+
+	tenant := findTenant(f.recoverTarget(), fork)
+	f.startRecoveredCluster(1, nil)
+	lost := f.readSourceManifest(fork).Lost
+	require.Len(t, lost, 1)
+	require.Equal(t, tenant.LastTxid+1, lost[0].FromTxid)
+	f.requireReportedLosses(tenant)
+	f.requireExactPrefix(tenant)
+}
+
+func TestCopyWithoutAnyVersionOfAnArchiveLosesOnlyTheArchivedRange(t *testing.T) {
+	f := startFixture(t, devcluster.Options{NodeCount: 1})
+	id := f.createTenant("shop")
+	archive := f.writeNextArchive("shop", id).Archives[0]
+	f.requireSuccess(f.admin.RestoreTenant(t.Context(), "shop", chain.AtTxid(archive.Last.Txid-1)))
+	last := f.insertRows("shop", 1)
+	f.compactTenants("shop")
+	f.copyObjectsExcept("streams/", catalog.ArchivePrefix(id))
+	f.destroyCluster()
+
+	tenant := findTenant(f.recoverTarget(), id)
+	require.Len(t, tenant.Lost, 1)
+	assert.LessOrEqual(t, tenant.Lost[0].ToTxid, archive.Last.Txid)
+	f.startRecoveredCluster(1, nil)
+	f.requireReportedLosses(tenant)
+	f.requireContinuation(tenant, last)
+}
+
+func TestCopyWithOnlyTheObjectsOfAMissingArchiveContinuesFromThose(t *testing.T) {
+	f := startFixture(t, devcluster.Options{NodeCount: 1})
+	id := f.createTenant("shop")
+	f.compactTenants("shop")
+	keys := slices.DeleteFunc(f.listSourceKeys(), func(key string) bool { return strings.HasPrefix(key, "streams/") })
+	f.writeNextArchive("shop", id)
+	f.copyObjects(slices.DeleteFunc(keys, layout.ManifestWitness.Matches))
+	f.destroyCluster()
+
+	var violation error
+	if state := findTenant(f.recoverTarget(), id).State; state != recovery.StateLive {
+		violation = fmt.Errorf("the tenant is %s, although the copy has its first snapshot and segment", state)
+	}
+	knownbug.ExpectFailure(t, "p39", "the tenant is damaged", violation)
 }

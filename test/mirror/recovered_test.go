@@ -88,8 +88,11 @@ func TestRecoveredClusterAndItsMirrorKeepABranchWhoseObjectsTheTenantHasReplaced
 		f.compactTenants("shop")
 	}
 	f.publishRows("shop", 1)
-	branch := []string{"--branch", strconv.FormatUint(f.mirrorOnce().Tenants[0].Branches[0], 10)}
+	revisions := f.mirrorOnce().Tenants[0].Branches
+	branch := []string{"--branch", strconv.FormatUint(revisions[0], 10)}
 	f.recoverWithSettings(id, map[string]string{"gc_grace": "1s"})
+	// A repeated recovery reads the manifest that the first attempt has written.
+	assert.Equal(t, revisions, findTenant(f.recoverTarget(), id).Branches)
 
 	f.waitUntil(func() error {
 		f.compactTenants("shop")

@@ -82,6 +82,9 @@ func (r *recovery) checkFirstBase(plan *chainPlan) bool {
 	case !first.IsForkBase(m.Tenant):
 		return false
 	case r.canRestore(*first.Parent):
+		if first.Snapshot == nil {
+			plan.removeSnapshotMarks(first) // A mirror may have the path that its source has lost.
+		}
 		return true
 	case first.Snapshot == nil && !m.IsSnapshotDamaged(first.ID):
 		plan.addMark(first, manifest.KindSnapshot, r.findLossCause(*first.Parent), chain.Range{})
@@ -189,15 +192,20 @@ func (p *chainPlan) checkSnapshot(ctx context.Context, generation *manifest.Gene
 		return err
 	case damage == nil:
 		p.hasPath = true
-		p.manifest.Damaged = slices.DeleteFunc(p.manifest.Damaged, func(mark manifest.Damage) bool {
-			return mark.Kind == manifest.KindSnapshot && mark.Generation == generation.ID
-		})
+		p.removeSnapshotMarks(generation)
 	case p.hasPath && !p.manifest.IsSnapshotDamaged(generation.ID):
 		generation.Snapshot = nil // It is pending again, and the new owner uploads it from the path to its base.
 	default:
 		p.addMark(generation, manifest.KindSnapshot, damage, chain.Range{})
 	}
 	return nil
+}
+
+// removeSnapshotMarks keeps a mark of wrong content, which intact objects do not refute.
+func (p *chainPlan) removeSnapshotMarks(generation *manifest.Generation) {
+	p.manifest.Damaged = slices.DeleteFunc(p.manifest.Damaged, func(mark manifest.Damage) bool {
+		return mark.Kind == manifest.KindSnapshot && mark.Generation == generation.ID && !verify.IsMarkOfWrongContent(p.manifest, mark)
+	})
 }
 
 func (p *chainPlan) addMark(generation *manifest.Generation, kind manifest.ObjectKind, damage *failure.Error, lost chain.Range) {

@@ -118,6 +118,10 @@ func (r *recovery) finishManifest(ctx context.Context, t *tenant) error {
 	isShared := canShareSnapshot(m)
 	m.AddGap(gap, 0, generation.NewID(r.now), r.now)
 	m.CurrentGeneration().IsShared = isShared
+	if len(t.chain.restorable) == 0 {
+		// No node has its database, so a claim needs no `node accept-loss`.
+		m.MarkUnrepairable(gap.Base.Txid, gap.Base.Time)
+	}
 	return verify.UpdateLostRanges(ctx, r.store, m, gap.Base)
 }
 

@@ -21,7 +21,7 @@ const (
 	StateLive State = "live"
 	// StateDeleted stays deleted, and restores until its retention ends.
 	StateDeleted State = "deleted"
-	// StateDamaged has no state that restores. It keeps its name and objects, and gets no owner.
+	// StateDamaged has no state that restores. It keeps its name and objects, and its owner has no database.
 	StateDamaged State = "damaged"
 	// StateAbsent is known to have existed, but the copy has no manifest of its state. Its name is free.
 	StateAbsent State = "absent"

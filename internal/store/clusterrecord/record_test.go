@@ -103,3 +103,18 @@ func TestURLsDifferByEndpointBucketAndPrefixOnly(t *testing.T) {
 		assert.False(t, clusterrecord.IsSameURL(storeURL, other), other)
 	}
 }
+
+func TestURLsAreNestedIfOnePrefixContainsTheOther(t *testing.T) {
+	const original = "s3://backups/production?endpoint=http://store-1:9000"
+	for other, isNested := range map[string]bool{
+		original: true,
+		"s3://backups/production/mirror?endpoint=http://store-1:9000": true,
+		"s3://backups?endpoint=http://store-1:9000":                   true,
+		"s3://backups/production-mirror?endpoint=http://store-1:9000": false,
+		"s3://mirrors/production/mirror?endpoint=http://store-1:9000": false,
+		"s3://backups/production/mirror?endpoint=http://store-2:9000": false,
+	} {
+		assert.Equal(t, isNested, clusterrecord.AreURLsNested(original, other), other)
+		assert.Equal(t, isNested, clusterrecord.AreURLsNested(other, original), other)
+	}
+}

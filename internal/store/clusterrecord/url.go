@@ -14,8 +14,19 @@ func IsSameURL(first, second string) bool {
 	if firstErr != nil || secondErr != nil {
 		return first == second
 	}
-	return firstLocation.Bucket == secondLocation.Bucket && firstLocation.Prefix == secondLocation.Prefix &&
-		slices.EqualFunc(firstLocation.Endpoints, secondLocation.Endpoints, func(first, second string) bool {
-			return strings.EqualFold(strings.TrimSuffix(first, "/"), strings.TrimSuffix(second, "/"))
-		})
+	return isSameBucket(firstLocation, secondLocation) && firstLocation.Prefix == secondLocation.Prefix
+}
+
+// AreURLsNested reports whether two valid store URLs select one bucket, and the prefix of one contains that of the other.
+func AreURLsNested(first, second string) bool {
+	firstLocation, firstErr := objectstore.ParseURL(first)
+	secondLocation, secondErr := objectstore.ParseURL(second)
+	return firstErr == nil && secondErr == nil && isSameBucket(firstLocation, secondLocation) &&
+		(strings.HasPrefix(firstLocation.Prefix, secondLocation.Prefix) || strings.HasPrefix(secondLocation.Prefix, firstLocation.Prefix))
+}
+
+func isSameBucket(first, second objectstore.Location) bool {
+	return first.Bucket == second.Bucket && slices.EqualFunc(first.Endpoints, second.Endpoints, func(first, second string) bool {
+		return strings.EqualFold(strings.TrimSuffix(first, "/"), strings.TrimSuffix(second, "/"))
+	})
 }
