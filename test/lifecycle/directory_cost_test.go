@@ -16,6 +16,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/server/client"
+	"bilberry.dev/bilberry/internal/store/clusterrecord"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 )
@@ -62,7 +63,7 @@ func (f *fixture) countClusterRequests(operation func()) requestCounts {
 }
 
 // requireMeanCost charges operation with every request of the cluster while it runs.
-func (f *fixture) requireMeanCost(label string, maxCallCount, maxReadCount float64, operation func(index int) error) {
+func (f *fixture) requireMeanCost(label string, maxCallCount, maxReadCount, maxAnchorReadCount float64, operation func(index int) error) {
 	f.t.Helper()
 	counts := f.countClusterRequests(func() {
 		var group errgroup.Group
@@ -72,6 +73,10 @@ func (f *fixture) requireMeanCost(label string, maxCallCount, maxReadCount float
 		}
 		require.NoError(f.t, group.Wait())
 	})
+	// A node reads an anchor beside each change of a register, so those reads have their own limit.
+	anchorKey := clusterrecord.GetAnchorKeys()[0]
+	assert.LessOrEqual(f.t, float64(counts.storeReads[anchorKey])/operationCount, maxAnchorReadCount, "anchor reads of a %s", label)
+	delete(counts.storeReads, anchorKey)
 	callCount, readCount := float64(sumCounts(counts.peerCalls))/operationCount, float64(sumCounts(counts.storeReads))/operationCount
 	f.t.Logf("a %s: %.1f peer calls and %.1f store reads, of %v", label, callCount, readCount, counts)
 	assert.LessOrEqual(f.t, callCount, maxCallCount, "peer calls of a %s", label)
@@ -110,16 +115,16 @@ func (f *fixture) requireLevelCosts(prefix string, entries []*cluster.Machine) {
 	getName := func(index int) string { return fmt.Sprint(prefix, index) }
 	getEntry := func(index int) *client.Client { return f.connect(entries[index%len(entries)]) }
 	// Three probes place the tenant, two lookups check its name, and three calls register it.
-	f.requireMeanCost("creation", 10, 20, func(index int) error {
+	f.requireMeanCost("creation", 10, 20, 4, func(index int) error {
 		_, err := getEntry(index).CreateTenant(f.ctx, getName(index), adminapi.CreateRequest{})
 		return err
 	})
 	// The second call is the probe that precedes a forwarded request, with or without a route.
-	f.requireMeanCost("route miss", 2.5, 0.5, func(index int) error {
+	f.requireMeanCost("route miss", 2.5, 0.5, 0.5, func(index int) error {
 		_, err := getEntry(index+1).ExecuteSQL(f.ctx, getName(index), "SELECT 1")
 		return err
 	})
-	f.requireMeanCost("fork", 20, 40, func(index int) error {
+	f.requireMeanCost("fork", 20, 40, 7, func(index int) error {
 		_, err := getEntry(index+2).ForkTenant(f.ctx, getName(index), getName(index)+"-fork", chain.Point{})
 		return err
 	})
