@@ -290,7 +290,7 @@ func (e *Expirer) ExpireTenant(ctx context.Context) error {
 			Tenant: m.Tenant, Name: m.Name, PageSize: m.PageSize, CreatedAt: m.CreatedAt, DeletedAt: m.DeletedAt, ExpiredAt: now,
 			Owner: m.Owner, Compacted: e.Chain.FindHead(m).Position, Tokens: m.Tokens, Garbage: m.Garbage,
 			Pins: m.Pins, Held: m.Held, Recovered: m.Recovered, Retention: m.Retention, Origin: m.Origin,
-			DamagedHeldKeys: m.DamagedHeldKeys,
+			DamagedHeldKeys: m.DamagedHeldKeys, Branches: m.Branches,
 		}
 		return nil
 	})
