@@ -11,6 +11,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/timestamp"
 	"bilberry.dev/bilberry/internal/server/console"
 	"bilberry.dev/bilberry/internal/tools/devcluster"
+	"bilberry.dev/bilberry/internal/tools/devcluster/storechange"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 )
 
@@ -90,6 +91,7 @@ func clearUnlessSet[T any](command *cobra.Command, flagName string, value *T) {
 }
 
 func runDevCluster(command *cobra.Command, options devcluster.Options) error {
+	options.StoreChanges = storechange.Handler{}
 	options.OnExit = func(process *devcluster.Process, err error) {
 		command.PrintErrf("%v; its log is %s\n", err, process.LogPath)
 	}

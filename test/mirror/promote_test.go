@@ -24,6 +24,7 @@ import (
 	"bilberry.dev/bilberry/internal/store/clusterrecord"
 	"bilberry.dev/bilberry/internal/tools/devcluster"
 	"bilberry.dev/bilberry/internal/tools/devcluster/clustertest"
+	"bilberry.dev/bilberry/internal/tools/devcluster/storechange"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 )
 
@@ -179,6 +180,7 @@ func TestDevelopmentClusterChangesItsPortsButNotToAForeignStore(t *testing.T) {
 	require.NoError(t, f.Stop())
 	_, err := devcluster.Start(t.Context(), devcluster.Options{
 		Binary: clustertest.BuildBinary(t), Directory: f.Directory, StoreURL: f.target.URL, StoreCredentials: f.target.Credentials,
+		StoreChanges: storechange.Handler{},
 	})
 	require.ErrorContains(t, err, "cannot change to this store")
 

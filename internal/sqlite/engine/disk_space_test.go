@@ -3,6 +3,7 @@ package engine_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -14,7 +15,9 @@ import (
 
 func openOnDisk(t *testing.T, capacityBytes int64) (*enginetest.Fixture, *engine.Session, *resource.Pool) {
 	disk := resource.NewPool(resource.Disk, capacityBytes)
-	fixture := enginetest.Open(t, enginetest.Options{Disk: disk, TempDisk: disk})
+	fixture := enginetest.Open(t, enginetest.Options{
+		Disk: disk, TempDisk: disk, Limits: engine.Limits{QueryTimeout: time.Hour, TransactionTimeout: time.Hour},
+	})
 	session := fixture.OpenSession(t)
 	executeAll(t, session, "CREATE TABLE items(id INTEGER PRIMARY KEY, value)")
 	return fixture, session, disk

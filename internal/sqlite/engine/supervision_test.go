@@ -120,7 +120,7 @@ func TestTemporaryFilesCannotTakeAllDescriptors(t *testing.T) {
 
 func TestVacuumThatEvaluatesAnIndexEndsAtTheTimeout(t *testing.T) {
 	t.Parallel()
-	_, session := openWithTable(t, engine.Limits{})
+	_, session := openWithTable(t, engine.Limits{QueryTimeout: time.Hour})
 	executeAll(t, session, "CREATE INDEX partial ON items(id) WHERE (1 OR raise(ignore)) AND length(hex(zeroblob(value)))",
 		"INSERT INTO items(value) SELECT 200000 FROM generate_series(1, 3000)")
 	err := session.ExecuteScript(engine.WithQueryTimeout(t.Context(), 20*time.Millisecond), "VACUUM")

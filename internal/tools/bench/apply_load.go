@@ -54,9 +54,15 @@ func (t *trial) runLoad(
 	addTenants(ctx, run)
 	checker := &verifier{trial: t}
 	t.result.Load = &LoadReport{Start: run.Start.UTC()}
-	if err := runActions(ctx, run, append(actions, checker.recordExportsUnderLoad, t.measureGenerator)); err != nil {
+	var stolenPercent float64 // Another action may add metrics meanwhile.
+	measureGenerator := func(ctx context.Context, run *load.Run) (err error) {
+		stolenPercent, err = t.measureGenerator(ctx, run)
+		return err
+	}
+	if err := runActions(ctx, run, append(actions, checker.recordExportsUnderLoad, measureGenerator)); err != nil {
 		cancel(err)
 	}
+	t.result.Metrics.add("stolen_cpu_percent", stolenPercent)
 	histories := run.Finish(ctx)
 	t.result.Load.Summary = measure.Summarize(histories, t.Duration)
 	err := context.Cause(ctx)
@@ -79,13 +85,12 @@ func runActions(ctx context.Context, run *load.Run, actions []action) error {
 	return group.Wait()
 }
 
-func (t *trial) measureGenerator(ctx context.Context, run *load.Run) error {
+func (t *trial) measureGenerator(ctx context.Context, run *load.Run) (stolenPercent float64, _ error) {
 	before := process.ReadOwnCPUSeconds()
 	machineBefore, beforeErr := process.ReadMachineCPU()
 	run.SleepUntil(ctx, t.Duration)
 	usedCores := (process.ReadOwnCPUSeconds() - before) / t.Duration.Seconds()
 	t.result.Load.Generators = []Generator{{Shard: t.Shard, UsedCores: usedCores, AvailableCores: runtime.GOMAXPROCS(0)}}
 	machineAfter, afterErr := process.ReadMachineCPU()
-	t.result.Metrics.add("stolen_cpu_percent", machineAfter.ComputeStolenPercent(machineBefore))
-	return errors.Join(beforeErr, afterErr)
+	return machineAfter.ComputeStolenPercent(machineBefore), errors.Join(beforeErr, afterErr)
 }

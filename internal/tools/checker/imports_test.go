@@ -28,7 +28,7 @@ func TestCheckerImportsNoFormatCaptureOrRestoreCode(t *testing.T) {
 	// These come with devcluster and emulator.
 	indirect := []string{
 		"base/adminapi", "base/chain", "base/literal", "base/progress", "base/timestamp", "base/vfs", "control/config",
-		"store/objectstore", "store/objectstore/memstore", "tools/emulator/diskstore",
+		"store/deletion", "store/internal/proof", "store/layout", "store/objectstore", "store/objectstore/memstore", "tools/emulator/diskstore",
 	}
 	assert.Subset(t, append(direct, indirect...), listProductPackages(t, "-deps", "./..."))
 }

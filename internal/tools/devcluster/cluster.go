@@ -46,6 +46,8 @@ type Options struct {
 	// is zero, the nodes use the standard AWS credential chain.
 	StoreURL         string
 	StoreCredentials emulator.Credentials
+	// StoreChanges, if not nil, lets an existing cluster get another StoreURL, or its emulator another Port.
+	StoreChanges StoreChanges
 	// Environment holds additional KEY=VALUE entries for every child, such as GOMAXPROCS=2.
 	Environment []string
 	// OnExit is called when a child exits other than by Kill or Stop. It must not control that child.
@@ -136,7 +138,7 @@ func (c *Cluster) startProcesses(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	if err := saved.checkChangedStore(ctx, options.Directory); err != nil {
+	if err := saved.checkChangedStore(ctx, options); err != nil {
 		return err
 	}
 	if err := c.prepareProcesses(options, saved); err != nil {
@@ -147,7 +149,7 @@ func (c *Cluster) startProcesses(ctx context.Context, options Options) error {
 	if err := StartAll(ctx, c.Stores); err != nil {
 		return err
 	}
-	if err := saved.addEmulatorURL(ctx); err != nil {
+	if err := saved.addEmulatorURL(ctx, options.StoreChanges); err != nil {
 		return err
 	}
 	if err := StartAll(ctx, c.Nodes); err != nil {

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/tools/devcluster"
+	"bilberry.dev/bilberry/internal/tools/devcluster/storechange"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 )
 
@@ -67,6 +68,7 @@ func Start(t testing.TB, options devcluster.Options) *devcluster.Cluster {
 	if options.OnExit == nil {
 		options.OnExit = func(_ *devcluster.Process, err error) { t.Error(err) }
 	}
+	options.StoreChanges = storechange.Handler{}
 	cluster, err := devcluster.Start(t.Context(), options)
 	require.NoError(t, err)
 	t.Cleanup(func() {
