@@ -36,6 +36,9 @@ func openTargetStore(command *cobra.Command) (*objectstore.Client, error) {
 	if clusterrecord.IsSameURL(sourceURL, targetURL) {
 		return nil, newUsageError("--to names the source store itself")
 	}
+	if clusterrecord.AreURLsNested(sourceURL, targetURL) {
+		return nil, newUsageError("--to and --store select one bucket, so neither prefix may contain the other")
+	}
 	options := objectstore.Options{
 		CAFile:          cmp.Or(command.Flag("to-ca-file").Value.String(), getFlagOrVariable(command, "store-ca-file", "BILBERRY_STORE_CA_FILE")),
 		AccessKeyID:     strings.TrimSpace(os.Getenv("BILBERRY_TO_ACCESS_KEY_ID")),

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -204,4 +205,15 @@ func (f *fixture) recoverAndServe(id chain.TenantID) recovery.TenantReport {
 		return err
 	})
 	return tenant
+}
+
+func TestMirrorRefusesATargetThatIsNestedWithItsSource(t *testing.T) {
+	f := startFixture(t, devcluster.Options{NodeCount: 1})
+	f.target = f.Info.Store
+	for _, prefix := range []string{"/dev/mirror?", "?"} {
+		f.target.URL = strings.Replace(f.Info.Store.URL, "/dev?", prefix, 1)
+		require.NotEqual(t, f.Info.Store.URL, f.target.URL)
+		_, err := f.tryMirrorOnce()
+		require.ErrorContains(t, err, "neither prefix may contain the other", prefix)
+	}
 }
