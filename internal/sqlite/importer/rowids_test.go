@@ -56,6 +56,8 @@ func TestRenumberingDumpIsRefusedIfAViewOrTriggerNamesARowID(t *testing.T) {
 		trigger + "BEGIN UPDATE history SET account = last_insert_rowid(); END":                        true,
 		`VIEW owners AS SELECT owner FROM history JOIN accounts a ON a."rowid" = account`:              true,
 		trigger + "BEGIN UPDATE history SET account = 'new.rowid' /* rowid */ FROM accounts; END":      false,
+		"VIEW owners AS SELECT rowid FROM 'Accounts'":                                                  true,
+		"VIEW owners AS SELECT a.oid FROM main.[ACCOUNTS] a":                                           true,
 		"VIEW owners AS SELECT owner AS rowid_owner FROM accounts":                                     false,
 	} {
 		schema := "CREATE TABLE accounts (owner); CREATE TABLE history (account); CREATE " + definition + ";"
