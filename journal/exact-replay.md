@@ -31,7 +31,7 @@ A wait for a mutex counts as idle. Without that, simulated time stops as soon as
 - One of 20 seeds hung. A goroutine leaves its bubble while it assists the collector. If it yielded then, it was deactivated and queued nowhere. It now stays active.
 - Almost every seed crashed once compaction used `iter.Pull2`: a coroutine that exits has no goroutine to deactivate.
 - `make test-replay` therefore varies `GOGC` between its three runs, and runs in CI.
-- On an overloaded machine, 4 of 20 seeds diverged. A log of every draw with its caller showed a ticker that was added to the timer heap in one run and was still there in the other: the runtime stops removing stopped timers when the collector wants to scan the goroutine. The overlay now disables that shortcut in a bubble.
+- With the name directory, 4 of 20 seeds diverged on a busy machine. Its gossip is the first `select` with two timers, which the runtime adds to the heap in the order of their channels' addresses. The overlay now uses the seeded poll order. A log of every draw, timer and heap size found that. Two guesses before it changed nothing: drawing a timer's tie-breaker only once, which was dropped, and disabling the runtime's early end of heap cleaning at a stack scan, which stays because it also depends on real time.
 
 ## Result
 

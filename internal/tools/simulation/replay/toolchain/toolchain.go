@@ -71,6 +71,9 @@ func listSchedulerEdits() []overlay.Edit {
 func listRandomnessEdits() []overlay.Edit {
 	return []overlay.Edit{
 		replace("runtime/select.go", "cheaprandn(uint32(norder + 1))", "replayRand() % uint64(norder+1)"),
+		// A select visits its channels in the order of their addresses, and each timer that it adds to the heap draws a value.
+		replace("runtime/select.go", "if c.timer != nil {\n\t\t\tblockTimerChan(c)",
+			"}; for _, index := range pollorder { if c := scases[index].c; c.timer != nil {\n\t\t\tblockTimerChan(c)"),
 		replace("runtime/time.go", "t.rand = cheaprand()", "t.rand = uint32(replayRand())"),
 		// A pending stack scan leaves stopped timers in the heap, and only a timer that is added again draws a value.
 		insertAfter("runtime/time.go", "if gp.preemptStop", "&& !replay.controls(gp)"),
