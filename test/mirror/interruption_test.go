@@ -229,10 +229,25 @@ func TestMirrorThatIsPausedAtAnyWriteChangesNoObjectOfARecoveredOrPromotedCluste
 				if !layout.Probe.Matches(key) && !slices.Equal(expected[key], current[key]) {
 					assert.NoError(t, checkUnreferencedAddition(key, expected[key], current[key]), "write %d", writeNumber)
 				}
+				if layout.Manifest.Matches(key) {
+					assert.Empty(t, listMirroredStreams(t, current[key]), "%s after write %d", key, writeNumber)
+				}
 			}
 			return paused.wasInterrupted()
 		})
 	}
+}
+
+// listMirroredStreams returns the streams whose mirrored indexes a reader of the manifest in registerCopy uses.
+func listMirroredStreams(t *testing.T, registerCopy []byte) []chain.StreamID {
+	value, err := register.DecodeCopy(registerCopy)
+	require.NoError(t, err)
+	decoded, err := manifest.Decode(value.Data)
+	require.NoError(t, err)
+	if decoded.Mirror == nil {
+		return nil
+	}
+	return decoded.Mirror.Streams
 }
 
 // checkUnreferencedAddition accepts what a delayed create-only request can add: a data object, the fence

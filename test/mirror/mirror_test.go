@@ -118,7 +118,7 @@ func (f *fixture) setSourceFaults(rules ...emulator.Rule) {
 func TestRevocationIsMirroredAheadOfAnObjectThatTheSourceHasLost(t *testing.T) {
 	f := startFixture(t, devcluster.Options{NodeCount: 1})
 	id := f.createTenant("shop")
-	f.insertRows("shop", 1)
+	compacted := f.insertRows("shop", 1)
 	f.compactTenants("shop")
 	f.mirrorOnce()
 	mirrored := f.insertRows("shop", 1) // Its pack is intact.
@@ -135,6 +135,7 @@ func TestRevocationIsMirroredAheadOfAnObjectThatTheSourceHasLost(t *testing.T) {
 	stored, err := catalog.ReadManifest(t.Context(), f.openTarget(), id)
 	require.NoError(t, err)
 	assert.Positive(t, stored.Manifest.Tokens.Epoch)
+	assert.Equal(t, compacted.Txid, stored.Manifest.Compacted.Txid)
 }
 
 func TestMirrorKeepsAReleasedPinWhileItsCopyOfTheForkHasNoSnapshot(t *testing.T) {

@@ -142,6 +142,7 @@ func TestMirroredPiecesAreDeletedOnlyOnceTheMirroredManifestHasThem(t *testing.T
 	f.createTenant("shop")
 	last := f.publishRows("shop", 3)
 	f.mirrorOnce()
+	assert.Zero(t, f.mirrorOnce().CopiedObjectCount, "objects that a second process has copied again")
 	dataPrefix := layout.MirrorData.FormatKey(firstStream.Node, firstStream.Number)
 	bundles := f.listETags(f.openTarget(), dataPrefix)
 	require.Len(t, bundles, 1)
