@@ -15,7 +15,7 @@ A lost region had no remedy. A copy of a live bucket has each object as of anoth
 | The source's bytes, as in the prototype | Must be deferred while it has former owners or a generation above `compacted`, so a busy tenant can starve. Every reader must first ask whether the bucket is a mirror. |
 | **The manifest cut at `compacted`, with a `mirror` field** | Self-contained: a reader needs no stream and no extra request. Its `garbage` is the mirror's own, so the process needs no state. Chosen. |
 
-Its closed time comes from the stream's index if that ends at `compacted` and records no clock fault. Otherwise it is one nanosecond before the last commit. It is not refreshed while a tenant is idle, since that would rewrite every manifest. Mirrored packs will replace this: a reader of a manifest with `mirror` takes its tail from `restore/tail.go`, and recovery already compacts whatever pieces `recovery/sources.go` lists.
+Its closed time is one nanosecond before the last compacted commit. Later commits and closed times come from [mirrored packs](mirrored-packs.md).
 
 ## Fencing a paused process
 
@@ -29,7 +29,7 @@ Cost: concurrent writes share one check of four GETs, so a PUT waits up to two m
 
 ## A source that loses data
 
-While the source's `compacted` or version is behind, the mirror holds. Following at once was rejected: a recovery in that time would continue from the older state. Once the source has passed it, the former manifest becomes a branch if its last position does not resolve in the new one, if older points are gone without a horizon, or if new ranges are lost. Copying a branch's objects to another prefix was rejected, because an emptied source would duplicate the whole fleet. So branches share the tenant's prefix, and a recovered cluster's sweep does not keep them; the report says so.
+While the source's `compacted` or version is behind, the mirror holds. Following at once was rejected: a recovery in that time would continue from the older state. Once the source has passed it, the former manifest becomes a branch if its last position does not resolve in the new one, if older points are gone without a horizon, or if new ranges are lost. Copying a branch's objects to another prefix was rejected, because an emptied source would duplicate the whole fleet. So branches share the tenant's prefix, and a recovered cluster keeps them in its manifest's `branches` until they expire.
 
 ## Recovery
 
