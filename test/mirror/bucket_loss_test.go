@@ -2,6 +2,7 @@ package mirror_test
 
 import (
 	"errors"
+	"fmt"
 	"strconv"
 	"testing"
 
@@ -9,13 +10,17 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/layout"
+	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 	"bilberry.dev/bilberry/internal/tools/devcluster"
 )
 
 // tryRestoreFromAnyBranch returns nil if the target's manifest of id, or one of its branches, restores expected.
 func (f *fixture) tryRestoreFromAnyBranch(id chain.TenantID, expected state) error {
 	stored, err := catalog.ReadManifest(f.t.Context(), f.openTarget(), id)
-	require.NoError(f.t, err)
+	if err != nil {
+		return err
+	}
 	selections := [][]string{selectTxid(expected)}
 	for _, branch := range stored.Manifest.ListBranches() {
 		selections = append(selections, append(selectTxid(expected), "--branch", strconv.FormatUint(branch.Revision, 10)))
@@ -29,6 +34,20 @@ func (f *fixture) tryRestoreFromAnyBranch(id chain.TenantID, expected state) err
 		}
 	}
 	return errors.Join(errs...)
+}
+
+// commitAndRepair returns a new commit of name, once the source has it again after a loss.
+func (f *fixture) commitAndRepair(name string) (last state) {
+	f.waitUntil(func() (err error) {
+		if last, err = f.tryCommit(name, insertStatement); err == nil {
+			_, err = f.admin.VerifyTenant(f.t.Context(), name)
+		}
+		if err == nil {
+			_, err = f.admin.SyncTenant(f.t.Context(), name)
+		}
+		return err
+	})
+	return last
 }
 
 func TestRunningClusterAndMirrorLoseNoCommitWithTheBucket(t *testing.T) {
@@ -49,22 +68,24 @@ func TestRunningClusterAndMirrorLoseNoCommitWithTheBucket(t *testing.T) {
 		}
 	}
 	waitForHistories()
+	// TestMirroredPiecesReplaceASegmentThatTheSourceHasLost covers a loss before the segments are mirrored.
+	for _, id := range tenants {
+		compacted := f.readSourceManifest(id).Compacted
+		f.waitUntil(func() error {
+			stored, err := catalog.ReadManifest(t.Context(), f.openTarget(), id)
+			if err == nil && stored.Manifest.Compacted.Txid < compacted.Txid {
+				return fmt.Errorf("the mirror is compacted through txid %d, expected %d", stored.Manifest.Compacted.Txid, compacted.Txid)
+			}
+			return err
+		})
+	}
 	for name := range tenants {
 		f.insertRows(name, 1) // The mirror may lack it.
 	}
 
 	require.NoError(t, f.openSource().Delete(t.Context(), f.listSourceKeys()...))
 	for name := range tenants {
-		var last state
-		f.waitUntil(func() (err error) {
-			if last, err = f.tryCommit(name, insertStatement); err == nil {
-				_, err = f.admin.VerifyTenant(t.Context(), name)
-			}
-			if err == nil {
-				_, err = f.admin.SyncTenant(t.Context(), name)
-			}
-			return err
-		})
+		last := f.commitAndRepair(name)
 		// Each commit adds one row, after the one that creates the table.
 		result, err := f.admin.ExecuteSQL(t.Context(), name, "SELECT rowid FROM items")
 		require.NoError(t, err)
@@ -79,4 +100,22 @@ func TestRunningClusterAndMirrorLoseNoCommitWithTheBucket(t *testing.T) {
 		})
 		f.requireRestore(last, name)
 	}
+}
+
+func TestMirroredPiecesReplaceASegmentThatTheSourceHasLost(t *testing.T) {
+	f := startFixture(t, devcluster.Options{NodeCount: 1})
+	id := f.createTenant("shop")
+	f.publishRows("shop", 1)
+	f.mirrorOnce()
+	f.compactTenants("shop")
+	mirrored := f.publishRows("shop", 1)
+	f.requireSuccess(runPass(t.Context(), hiddenKeyStore{f.openSource(), layout.Segment.Matches}, f.openTarget()))
+	unmirrored := f.publishRows("shop", 1)
+	require.NoError(t, f.openSource().Delete(t.Context(), f.listSourceKeys()...))
+	last := f.commitAndRepair("shop")
+	f.mirrorOnce()
+
+	require.NoError(t, f.tryRestoreFromAnyBranch(id, mirrored))
+	f.requireRestore(last, "shop")
+	knownbug.ExpectFailure(t, "p40", "is missing", f.tryRestoreFromAnyBranch(id, unmirrored))
 }
