@@ -33,6 +33,11 @@ func (f *fixture) loseSuccessor() (successor *cluster.Machine, resumeOwner func(
 // requireContinuationAfterGap expects the tenant to have rowCount rows, and to list every txid after lastTxid as lost.
 func (f *fixture) requireContinuationAfterGap(rowCount int, lastTxid chain.Txid) {
 	f.requireRowCount(f.admin, rowCount)
+	// In an emptied bucket only the live database has the state after the gap, until the repair has uploaded it.
+	f.waitUntil(func() error {
+		_, err := f.admin.ForkTenant(f.ctx, name, "base", chain.AtTxid(lastTxid+manifest.GapTxidCount))
+		return err
+	})
 	result, err := f.admin.ExecuteSQL(f.ctx, name, "CREATE TABLE after_gap(value)")
 	require.NoError(f.t, err)
 	require.Equal(f.t, lastTxid+manifest.GapTxidCount+1, result.Txid)
@@ -43,16 +48,7 @@ func (f *fixture) requireContinuationAfterGap(rowCount int, lastTxid chain.Txid)
 	status, err := f.admin.GetStatus(f.ctx, name)
 	require.NoError(f.t, err)
 	require.NotEmpty(f.t, status.Lost)
-	// The emptied bucket has no path to the state after the gap if the repair's snapshot has followed the commit.
-	lastLostTxid := lastTxid + manifest.GapTxidCount - 1
-	if _, err := f.admin.ForkTenant(f.ctx, name, "base", chain.AtTxid(lastLostTxid+1)); err != nil {
-		f.requireCode(failure.ObjectMissing, err)
-		lastLostTxid++
-	}
-	require.GreaterOrEqual(f.t, status.Lost[len(status.Lost)-1].ToTxid, lastTxid+manifest.GapTxidCount-1)
-	time.Sleep(30 * time.Second) // The check of the history before that snapshot does not delay sync.
-	lost := f.waitForStatus().Lost
-	require.Equal(f.t, lastLostTxid, lost[len(lost)-1].ToTxid)
+	require.Equal(f.t, lastTxid+manifest.GapTxidCount-1, status.Lost[len(status.Lost)-1].ToTxid)
 	_, err = f.admin.ForkTenant(f.ctx, name, "lost", chain.AtTxid(lastTxid+1))
 	f.requireCode(failure.ObjectMissing, err)
 	f.requireSuccess(f.admin.ForkTenant(f.ctx, name, "kept", chain.AtTxid(result.Txid)))
