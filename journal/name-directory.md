@@ -64,3 +64,18 @@ Real processes (1, 2, 3, 7 and 18 nodes, three zones) with a model of each name.
 - As in 0.4, and unchanged: in a store outage `id:` addresses give `unavailable` after 15 s, and the first request on a route to a deleted tenant takes up to 7 s to reach its successor.
 
 These fixes added about 190 lines and removed about 15.
+
+## 400 processes
+
+Three alternating runs on an otherwise idle 32-core machine, with 200 clients for 20 s after a warm-up of 36 creations:
+
+| | With the directory, at `6a38f94` | `e1eab94` |
+|-|-|-|
+| Creations a second | 245, 252, 253 | 0, 0, 0 |
+| Median; p99, s | 0.76 to 0.78; 1.2 | None finished |
+| Store writes; reads for each | 12.5 to 12.6; 20.6 to 20.8 | |
+| Start of the 400 nodes, s | 13, 14, 27 | 9, 11, 16 |
+
+The rate is 200 clients divided by the latency, so the target of 600 needs a creation in two rounds of PUTs. The reads miss the target of 20; the anchor checks of the cluster record are about 3 of them. Peer calls were not counted in these runs. The start is slower; that was not investigated.
+
+At `9e33db5`, before the anchor checks, the lag, commit latency and CPU of one server and the time of a fork were within the range of `e1eab94`. Those are the figures in the manual.
