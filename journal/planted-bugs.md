@@ -8,7 +8,7 @@ The first 13 bugs came from the simulation's own author, so they could not show 
 | With the tests that were then added | 40 | 27 |
 | Caught by seeds 1 to 500 at 09720c5 | **24** | 14 |
 
-**The simulation misses its target of nine in ten**, so a whole `make test-mutations` fails.
+**The simulation misses its target of nine in ten**, so a whole `make test-mutations` failed until it had [a list of expected misses](scenario-replay.md).
 
 | Bug | Package tests, at first | First catching seed |
 |-|-|-|

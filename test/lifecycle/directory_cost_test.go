@@ -120,7 +120,7 @@ func (f *fixture) requireLevelCosts(prefix string, entries []*cluster.Machine) {
 		return err
 	})
 	// The second call is the probe that precedes a forwarded request, with or without a route.
-	f.requireMeanCost("route miss", 2.5, 0.5, 0.5, func(index int) error {
+	f.requireMeanCost("route miss", 2.5, 0.25, 0.25, func(index int) error {
 		_, err := getEntry(index+1).ExecuteSQL(f.ctx, getName(index), "SELECT 1")
 		return err
 	})

@@ -1,7 +1,6 @@
 package lifecycle_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -27,18 +26,8 @@ func (f *fixture) emptyBucketAndPauseReplica() {
 func TestOwnerRebuildsAnEmptiedBucketThatItNoticesInAChangeOfReplicas(t *testing.T) {
 	runWithNodes(t, 4, func(f *fixture) {
 		f.createCompactedTenant()
-		id := f.readManifest().Owner.Stream
 		f.emptyBucketAndPauseReplica()
 
-		f.requireRowCount(f.admin, 1)
-		// The owner ends its epoch once it has rewritten the index, which interrupts a running sync.
-		f.waitUntil(func() error {
-			index, err := stream.ReadIndex(f.ctx, f.CloneStore(), id)
-			if err == nil && index.Epoch < 2 {
-				err = fmt.Errorf("the stream has epoch %d, expected 2", index.Epoch)
-			}
-			return err
-		})
 		f.requireRowCount(f.admin, 1)
 		f.requireSuccess(f.admin.SyncTenant(f.ctx, name))
 		require.NoError(f.t, f.checkTxids(2))

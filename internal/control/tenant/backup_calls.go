@@ -3,17 +3,28 @@ package tenant
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"bilberry.dev/bilberry/internal/backup/repair"
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/log/stream"
 )
 
 // Sync returns once every commit so far is published, and recorded in the
 // stream index so that the loss of its pack would be detected.
+// It has no effect, so the end of the node's epoch gives failure.NotOwner, and the API routes it again.
 func (t *Tenant) Sync(ctx context.Context) error {
+	err := t.waitUntilBackedUp(ctx)
+	if errors.Is(err, errStopped) || errors.Is(err, stream.ErrStopped) || errors.Is(err, stream.ErrFenced) {
+		return failure.Errorf(failure.NotOwner, "%s", err.Error())
+	}
+	return err
+}
+
+func (t *Tenant) waitUntilBackedUp(ctx context.Context) error {
 	if err := t.confirmServing(ctx); err != nil {
 		return err
 	}
