@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -20,6 +22,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/server/client"
 	"bilberry.dev/bilberry/internal/store/clusterrecord"
+	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/tools/devcluster"
 	"bilberry.dev/bilberry/internal/tools/devcluster/clustertest"
 	"bilberry.dev/bilberry/internal/tools/emulator"
@@ -98,7 +101,7 @@ func TestDocumentedDrillAndRecoveryWork(t *testing.T) {
 	require.Len(t, listed.Tenants, 1)
 	require.NoError(t, errors.Join(mirroring.Process.Signal(os.Interrupt), waitForMirror(), f.Nodes[0].Kill()))
 
-	originalKeys, mirroredKeys := f.listETags(f.openSource(), ""), f.listETags(f.openTarget(), "")
+	originalKeys, mirroredKeys := f.listSettledETags(f.openSource()), f.listSettledETags(f.openTarget())
 	runSection("Run a drill")
 	assert.Equal(t, originalKeys, f.listETags(f.openSource(), ""))
 	assert.Equal(t, mirroredKeys, f.listETags(f.openTarget(), ""))
@@ -107,6 +110,18 @@ func TestDocumentedDrillAndRecoveryWork(t *testing.T) {
 	record, err := clusterrecord.Read(t.Context(), f.openSource())
 	require.NoError(t, err)
 	assert.Equal(t, clusterrecord.StateRetired, record.State)
+}
+
+// listSettledETags waits for the last requests of a stopped process, which can take effect after its exit.
+func (f *fixture) listSettledETags(store objectstore.Store) map[string]string {
+	for previous := f.listETags(store, ""); ; {
+		time.Sleep(2 * time.Second)
+		current := f.listETags(store, "")
+		if maps.Equal(previous, current) {
+			return current
+		}
+		previous = current
+	}
 }
 
 // requireServedRowCount reads and writes the tenant shop of the dev cluster in directory.
