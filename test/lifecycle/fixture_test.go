@@ -1,5 +1,22 @@
 // Package lifecycle_test follows tenants through changes of owner, name and existence,
 // on whole nodes with default settings under simulated time.
+//
+// The prefix of a file's name is the guarantee that its tests check:
+//
+//   - durability: no acknowledged write is lost, and no txid gets a second meaning.
+//   - timestamps: a time selects the last commit at or before it, or is refused.
+//   - restore: an in-place restore and past SQL are exact, and a restore can be undone.
+//   - forks: a fork is exact and independent of its source.
+//   - last_copy: the last intact copy of a retained point is never destroyed.
+//   - repair: damage is found, and repaired or listed as lost.
+//   - records: a lost or rolled-back record in the store loses no history.
+//   - names: a name has one live tenant.
+//   - retention: history expires on time and never early.
+//   - availability: tenants are served through moves, stops and faults without an operator.
+//   - isolation: no tenant exhausts a node.
+//   - access: a token reaches only what it was issued for.
+//   - sql: a stream and a tenant keep their SQL settings.
+//   - cost: request counts do not grow with the cluster.
 package lifecycle_test
 
 import (
