@@ -1,4 +1,4 @@
-# An example of /etc/bilberry/node.yaml. docs/configuration.md lists every setting.
+# An example of /etc/bilberry/node.yaml. docs/operate/configuration.md lists every setting.
 # Check the edited file with: bilberry doctor --config /etc/bilberry/node.yaml
 
 # Different on each node. Other nodes connect to advertise_url.

@@ -152,7 +152,7 @@ With a damaged latest point and no local files, a live tenant retried forever an
 |-|-|
 | Claim it at once, without files | Rejected: the failed node may return with the only copy |
 | Make the loss final | Rejected: an object or a disk can return |
-| Hold the position, list the loss, and claim only after `accept-loss` | Chosen; see [Maintenance](../docs/maintenance.md#when-the-database-is-lost-too) |
+| Hold the position, list the loss, and claim only after `accept-loss` | Chosen; see [Maintenance](../docs/operate/maintenance.md#when-the-database-is-lost-too) |
 
 An independent review of that change reproduced eight faults, all fixed with tests. One was a regression that lost data: a damaged local page outside a pending repair's view cancelled the repair and deleted the intact view. Three others also lost data or deleted an only copy: one `EMFILE` during a repair, the drain or failover of a deleted tenant under repair, and a disk that returned after `accept-loss`. A second review found that a scrub skipped the generations of an archive that was replaced and collected meanwhile.
 

@@ -1,6 +1,6 @@
 # Figures of the first release: one server
 
-With the `oltp` workload, one server meets its targets for lag, requests, bytes, recovery, and the restore and snapshot of 4 GB. It misses those for **backup CPU, commit latency under interference, p99.9 latency over seven minutes and the median fork time**. Some runs of other workloads also miss **lag and p99 latency**. The targets for idle requests and for the speed of a 60 GB restore are not confirmed. Every sampled restore of Bilberry was exact. [Benchmarks](../docs/performance.md#method) defines the scenarios and metrics.
+With the `oltp` workload, one server meets its targets for lag, requests, bytes, recovery, and the restore and snapshot of 4 GB. It misses those for **backup CPU, commit latency under interference, p99.9 latency over seven minutes and the median fork time**. Some runs of other workloads also miss **lag and p99 latency**. The targets for idle requests and for the speed of a 60 GB restore are not confirmed. Every sampled restore of Bilberry was exact. [Benchmarks](../docs/operate/performance.md#method) defines the scenarios and metrics.
 
 The `fork` row is from `8b00272`. The other figures are from the first release. In three runs of each release on the same machines, `one-server` now has a lag of 0.47–0.59 s (then 0.43–0.47), a busy p99 of 9.5–12.5 ms (8.9–13.0), 5.1–5.2 write requests/s (4.7) and 391–455 µs of backup CPU (360–454).
 

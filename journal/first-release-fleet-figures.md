@@ -2,7 +2,7 @@
 
 These figures are from the first release. Since then, each change of a record costs two more reads, and an idle node makes 0.24 requests a second.
 
-400 nodes with 20,000 tenants committed 500,000 txn/s at a headline lag of **0.65 s**: within the promise of 2 s, and over the target of 0.6 s. All 16,479 sampled restores were exact, 8,245 of them after the faults below. [Benchmarks](../docs/performance.md#method) defines the workload and the metrics, and the [journal](fleet.md) has the runs that failed.
+400 nodes with 20,000 tenants committed 500,000 txn/s at a headline lag of **0.65 s**: within the promise of 2 s, and over the target of 0.6 s. All 16,479 sampled restores were exact, 8,245 of them after the faults below. [Benchmarks](../docs/operate/performance.md#method) defines the workload and the metrics, and the [journal](fleet.md) has the runs that failed.
 
 ## Conditions
 

@@ -27,7 +27,7 @@ In the failed runs, every `verify` of a busy tenant exceeded the client's 15 s f
 | With both | 1, 2 | 50 to 65 | Passed, in 198 and 229 s. The median `verify` took 0.3 s. |
 | With both; interrupted | 3 to 6 | 40 to 140 | Seed 4, the only one judged, still timed out in `verify` of a busy tenant with a damaged segment. Its median status call took 0.25 s, and its median `verify` 6 s. |
 
-- **The checker queued on one mutex** with eight clusters in one process: [s20](bugs/s20-checker-queues-on-one-mutex.md). `ad6a748` passed 15 of 16 clusters with one 8-core machine for each. The default concurrency gives a cluster 4 cores, while the [manual](../docs/testing.md#checker) asks for 8.
+- **The checker queued on one mutex** with eight clusters in one process: [s20](bugs/s20-checker-queues-on-one-mutex.md). `ad6a748` passed 15 of 16 clusters with one 8-core machine for each. The default concurrency gives a cluster 4 cores, while the [manual](../docs/internals/testing.md#checker) asks for 8.
 - **The first suspects were wrong.** Goroutine dumps of the third run, every 3 s, held 1,169 running `verify` calls. About 2 were in the search of packs ([n104](bugs/n104-packs-deleted-after-their-segment-is-lost.md)), and 6 in the review of marks. Tenants without damage timed out too.
 - **`verify` waited for a starved store.** Of those calls, 427 were in the search for damage, 326 committed their result, 208 checked records, and 147 waited for an earlier check. Format 3 has made that sequence longer, and [s21](bugs/s21-verify-waits-for-the-manifest-before-it-reads.md) overlaps two of its parts. Its gain was not measured by itself.
 

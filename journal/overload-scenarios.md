@@ -36,7 +36,7 @@ Before is the tree just before the first fix. After is cef7672 or d3c1cf7, excep
 - The first scheduler gave all 512 scans equal slices, so none completed in 30 s. Fixed.
 - `BulkWrites` got neighbors refused with `backlog_full`. Fixed, but their latency still misses the limit.
 - At the connection limit, eviction raced with the next request: 14,229 commits, 42 of them quiet tenants', had an unknown outcome. After be6a3d6: 453 and 1.
-- Still over a limit, without neighbor errors: the bold rows of [the benchmarks](../docs/performance.md#overload). On earlier commits, and not repeated: `Scans/many_tenants` 58 ms, `Scans/sorts` 91 ms with refusals after 7.3 s, `Transfers/slow_exports` 103 ms, `IdleConnections/keep_alive` 694 ms (789 ms before its load began), and lag of 0.60 and 0.61 s in `Imports` and `UnboundedStatements/eight_tenants`.
+- Still over a limit, without neighbor errors: the bold rows of [the benchmarks](../docs/operate/performance.md#overload). On earlier commits, and not repeated: `Scans/many_tenants` 58 ms, `Scans/sorts` 91 ms with refusals after 7.3 s, `Transfers/slow_exports` 103 ms, `IdleConnections/keep_alive` 694 ms (789 ms before its load began), and lag of 0.60 and 0.61 s in `Imports` and `UnboundedStatements/eight_tenants`.
 - Never run: `SlowReaders/one_value`, `LargeBatches/{cursor,requests,conditions}`, `StalledUploads/declared_length`, `Transfers/exports`, `LargeBacklog/same_node`.
 
 ## Errors in the scenarios

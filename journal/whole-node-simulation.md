@@ -4,7 +4,7 @@
 
 The checker's campaigns passed, and aimed tests then found over 25 ways to lose data or answer wrongly. The checker runs in real time, so a run costs minutes on 8 cores, and it stays clear of the mixes in which those faults live: it repairs damage before the next round, loses a disk only in a recovered cluster, and has no clock steps, power loss, expiry, name reuse or `accept-loss`.
 
-[The simulation](../docs/testing.md#simulation) had to find such faults without being told of them, and be cheap enough for 20,000 seeds. Its author wrote none of the fixes.
+[The simulation](../docs/internals/testing.md#simulation) had to find such faults without being told of them, and be cheap enough for 20,000 seeds. Its author wrote none of the fixes.
 
 ## Decisions
 

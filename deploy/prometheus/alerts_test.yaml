@@ -13,7 +13,7 @@ tests:
           - exp_labels: {severity: warning, job: bilberry, instance: node1}
             exp_annotations:
               summary: node1 does not answer scrapes.
-              runbook: docs/runbook.md#bilberrynodedown
+              runbook: docs/operate/runbook.md#bilberrynodedown
   - interval: 1m
     input_series:
       - {series: 'bilberry_ready{job="bilberry",instance="node1"}', values: 1+0x19 0+0x20}
@@ -25,7 +25,7 @@ tests:
           - exp_labels: {severity: critical, job: bilberry, instance: node1}
             exp_annotations:
               summary: node1 is running but does not serve requests.
-              runbook: docs/runbook.md#bilberrynodenotready
+              runbook: docs/operate/runbook.md#bilberrynodenotready
   - interval: 15s
     input_series:
       # The store answers once, at 22m.
@@ -38,7 +38,7 @@ tests:
           - exp_labels: {severity: critical, job: bilberry, instance: node1}
             exp_annotations:
               summary: node1 cannot reach the object store.
-              runbook: docs/runbook.md#bilberrystoreunavailable
+              runbook: docs/operate/runbook.md#bilberrystoreunavailable
   - interval: 1m
     input_series:
       - {series: 'bilberry_tenants{job="bilberry",instance="node1"}', values: 1000+0x19 1000+0x20}
@@ -51,7 +51,7 @@ tests:
           - exp_labels: {severity: warning, job: bilberry}
             exp_annotations:
               summary: More than 1% of tenants have a backup lag above 2 s.
-              runbook: docs/runbook.md#bilberryfleetlaghigh
+              runbook: docs/operate/runbook.md#bilberryfleetlaghigh
   - interval: 1m
     input_series:
       - {series: 'bilberry_backup_lag_max_seconds{job="bilberry",instance="node1"}', values: 60+0x19 61+0x20}
@@ -63,7 +63,7 @@ tests:
           - exp_labels: {severity: critical, job: bilberry, instance: node1}
             exp_annotations:
               summary: A tenant on node1 has a backup lag above 60 s.
-              runbook: docs/runbook.md#bilberrybackupstalled
+              runbook: docs/operate/runbook.md#bilberrybackupstalled
   - interval: 1m
     input_series:
       - {series: 'bilberry_snapshot_pending_max_seconds{job="bilberry",instance="node1"}', values: 3600+0x19 3601+0x20}
@@ -75,7 +75,7 @@ tests:
           - exp_labels: {severity: warning, job: bilberry, instance: node1}
             exp_annotations:
               summary: A snapshot on node1 has been pending for over an hour.
-              runbook: docs/runbook.md#bilberrysnapshotstalled
+              runbook: docs/operate/runbook.md#bilberrysnapshotstalled
   - interval: 1m
     input_series:
       - {series: 'bilberry_tenants_verification_overdue{job="bilberry",instance="node1"}', values: 0+0x19 1+0x20}
@@ -87,7 +87,7 @@ tests:
           - exp_labels: {severity: warning, job: bilberry, instance: node1}
             exp_annotations:
               summary: Tenants on node1 have not been verified for twice verify_interval.
-              runbook: docs/runbook.md#bilberryverificationoverdue
+              runbook: docs/operate/runbook.md#bilberryverificationoverdue
   - interval: 1m
     input_series:
       - {series: 'bilberry_verification_failures_total{job="bilberry",instance="node1"}', values: 3+0x19 4+0x20}
@@ -99,7 +99,7 @@ tests:
           - exp_labels: {severity: warning, job: bilberry, instance: node1}
             exp_annotations:
               summary: Verification on node1 found a missing or corrupt object.
-              runbook: docs/runbook.md#bilberryverificationfailed
+              runbook: docs/operate/runbook.md#bilberryverificationfailed
   - interval: 1m
     input_series:
       - {series: 'bilberry_tenants_unprotected{job="bilberry",instance="node1"}', values: 0+0x19 1+0x20}
@@ -111,7 +111,7 @@ tests:
           - exp_labels: {severity: critical, job: bilberry, instance: node1}
             exp_annotations:
               summary: A tenant on node1 has a broken chain that is not repaired.
-              runbook: docs/runbook.md#bilberrytenantunprotected
+              runbook: docs/operate/runbook.md#bilberrytenantunprotected
   - interval: 1m
     input_series:
       - {series: 'bilberry_log_bytes{job="bilberry",instance="node1"}', values: 60+0x19 61+0x20}
@@ -124,7 +124,7 @@ tests:
           - exp_labels: {severity: critical, job: bilberry, instance: node1}
             exp_annotations:
               summary: The log of node1 exceeds 60% of max_log_bytes.
-              runbook: docs/runbook.md#bilberrylogspacelow
+              runbook: docs/operate/runbook.md#bilberrylogspacelow
   - interval: 1m
     input_series:
       - {series: 'bilberry_ready{job="bilberry",instance="starting"}', values: 0+0x40}
@@ -145,7 +145,7 @@ tests:
           - exp_labels: {severity: warning, job: bilberry, instance: node1}
             exp_annotations:
               summary: The disk of node1 cannot hold a log of max_log_bytes.
-              runbook: docs/runbook.md#bilberrydiskspacelow
+              runbook: docs/operate/runbook.md#bilberrydiskspacelow
   - interval: 1m
     input_series:
       - {series: 'bilberry_copies_quarantined{job="bilberry",instance="node1"}', values: 0 0 1}
@@ -157,7 +157,7 @@ tests:
           - exp_labels: {severity: warning, job: bilberry, instance: node1}
             exp_annotations:
               summary: node1 holds commits that no backup has.
-              runbook: docs/runbook.md#bilberrycopyquarantined
+              runbook: docs/operate/runbook.md#bilberrycopyquarantined
   - interval: 1m
     input_series:
       - {series: 'bilberry_ready{job="bilberry",instance="starting"}', values: 0+0x40}
@@ -174,7 +174,7 @@ tests:
           - exp_labels: {severity: warning, job: bilberry, instance: node1}
             exp_annotations:
               summary: The log of node1 has fewer replicas than log_replicas.
-              runbook: docs/runbook.md#bilberryreplicamissing
+              runbook: docs/operate/runbook.md#bilberryreplicamissing
   - interval: 1m
     input_series:
       - {series: 'bilberry_clock_error_seconds{job="bilberry",instance="node1"}', values: 2+0x19 -3+0x20}
@@ -186,7 +186,7 @@ tests:
           - exp_labels: {severity: warning, job: bilberry, instance: node1}
             exp_annotations:
               summary: The clock of node1 is wrong by over 2 s.
-              runbook: docs/runbook.md#bilberryclockwrong
+              runbook: docs/operate/runbook.md#bilberryclockwrong
   - interval: 1m
     input_series:
       - {series: 'bilberry_clock_uncertainty_seconds{job="bilberry",instance="node1"}', values: 0+0x19 3+0x20}
@@ -198,4 +198,4 @@ tests:
           - exp_labels: {severity: warning, job: bilberry, instance: node1}
             exp_annotations:
               summary: Commit times on node1 are uncertain, so restores by timestamp may be refused.
-              runbook: docs/runbook.md#bilberrycommittimesuncertain
+              runbook: docs/operate/runbook.md#bilberrycommittimesuncertain

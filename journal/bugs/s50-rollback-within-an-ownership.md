@@ -6,7 +6,7 @@
 
 **Cause.** Only the owner's disk records the later version. A change of owner before format 3, or by an earlier release, has no marker either.
 
-**Fix.** A marker for each revision could be found only by a listing, which may be stale. So the key of a [version bound](../../docs/format/manifest.md#version-bounds) is a hash of the settings that a change *replaces*, which every earlier manifest can compute. It holds a version, because settings can return to an earlier value. Each load also stores the version that it found, which covers what earlier releases changed. A load or claim refuses a manifest below either bound, also on an owner with an empty disk. No format changes.
+**Fix.** A marker for each revision could be found only by a listing, which may be stale. So the key of a [version bound](../../docs/internals/format/manifest.md#version-bounds) is a hash of the settings that a change *replaces*, which every earlier manifest can compute. It holds a version, because settings can return to an earlier value. Each load also stores the version that it found, which covers what earlier releases changed. A load or claim refuses a manifest below either bound, also on an owner with an empty disk. No format changes.
 
 The cost, counted and not timed: a GET and a PUT in each revocation, deletion and change of retention; two parallel GETs in each claim and each load after a restart; a GET and a PUT in the background after each load; and one permanent object of about 70 bytes for each distinct set of settings. Accepting a rollback now includes deleting the bounds.
 

@@ -1,4 +1,4 @@
-// Package architecture checks imports against the package table of docs/architecture.md.
+// Package architecture checks imports against the package table of docs/internals/architecture.md.
 package architecture
 
 import (
@@ -21,7 +21,7 @@ const modulePrefix = "bilberry.dev/bilberry/"
 type layerTable map[string]int
 
 func readLayerTable(t *testing.T) layerTable {
-	document, err := os.ReadFile("../../docs/architecture.md")
+	document, err := os.ReadFile("../../docs/internals/architecture.md")
 	require.NoError(t, err)
 	table := regexp.MustCompile(`\| Layer \|.*\n((?:\|.*\n)+)`).FindSubmatch(document)
 	require.NotNil(t, table, "the document has no package table")

@@ -30,7 +30,7 @@ func listAnchors(t *testing.T, path string) (anchors []string) {
 
 func TestLinksOfTheDocumentationResolve(t *testing.T) {
 	linkCount := 0
-	for _, pattern := range []string{"*.md", "docs/*.md", "docs/format/*.md", "journal/*.md"} {
+	for _, pattern := range []string{"*.md", "docs/*.md", "docs/*/*.md", "docs/*/*/*.md", "journal/*.md"} {
 		paths, err := filepath.Glob("../../" + pattern)
 		require.NoError(t, err)
 		for _, path := range paths {

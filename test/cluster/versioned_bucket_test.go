@@ -22,7 +22,7 @@ import (
 
 // readDocumentedRules returns the lifecycle rules of the manual, for the prefix of startMinIO.
 func readDocumentedRules(t *testing.T) (configuration *types.BucketLifecycleConfiguration) {
-	page, err := os.ReadFile("../../docs/object-store.md")
+	page, err := os.ReadFile("../../docs/operate/object-store.md")
 	require.NoError(t, err)
 	block := regexp.MustCompile("(?s)## Versioned buckets.*?```json(.*?)```").FindStringSubmatch(string(page))
 	require.NotNil(t, block)

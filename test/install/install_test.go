@@ -1,4 +1,4 @@
-// Package install_test follows docs/operations.md outside the checkout, with the command line only.
+// Package install_test follows docs/operate/operations.md outside the checkout, with the command line only.
 package install_test
 
 import (

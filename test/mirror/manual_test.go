@@ -34,9 +34,9 @@ var (
 	directoryPattern = regexp.MustCompile(`^bilberry dev .*--dir (\S+)`)
 )
 
-// listDocumentedCommands returns the commands under heading in docs/mirror.md.
+// listDocumentedCommands returns the commands under heading in docs/operate/mirror.md.
 func listDocumentedCommands(t *testing.T, heading string) (commands []string) {
-	page, err := os.ReadFile("../../docs/mirror.md")
+	page, err := os.ReadFile("../../docs/operate/mirror.md")
 	require.NoError(t, err)
 	_, section, _ := strings.Cut(string(page), "\n## "+heading+"\n")
 	section, _, _ = strings.Cut(section, "\n## ")

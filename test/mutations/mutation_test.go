@@ -1,5 +1,5 @@
 // Package mutations plants bugs in the service through a build overlay, and checks that the tests notice each one.
-// docs/testing.md describes the files in testdata.
+// docs/internals/testing.md describes the files in testdata.
 package mutations
 
 import (

@@ -1,7 +1,7 @@
 //go:build linux
 
 // Package overload_test overloads a node that has 2 cores and 4 GB of memory, and measures its other tenants.
-// It asserts durations, so it runs only with -overload; see docs/performance.md.
+// It asserts durations, so it runs only with -overload; see docs/operate/performance.md.
 package overload_test
 
 import (

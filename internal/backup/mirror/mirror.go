@@ -1,5 +1,5 @@
 // Package mirror keeps the published state of a cluster in a second store. It runs outside the nodes, and has no
-// state of its own: a process can be killed, paused or duplicated at any time. docs/mirror.md gives its guarantees.
+// state of its own: a process can be killed, paused or duplicated at any time. docs/operate/mirror.md gives its guarantees.
 package mirror
 
 import (

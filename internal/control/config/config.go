@@ -8,7 +8,7 @@ import (
 )
 
 // Config holds the settings of a node. Every int64 field is a number of bytes.
-// docs/configuration.md describes each key.
+// docs/operate/configuration.md describes each key.
 type Config struct {
 	NodeID        string `key:"node_id"`
 	Listen        string `key:"listen"`

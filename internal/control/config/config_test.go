@@ -94,10 +94,10 @@ func TestSecretsAreNeverLogged(t *testing.T) {
 }
 
 func TestEveryKeyIsDocumented(t *testing.T) {
-	document, err := os.ReadFile("../../../docs/configuration.md")
+	document, err := os.ReadFile("../../../docs/operate/configuration.md")
 	require.NoError(t, err)
 	for _, setting := range new(Config).listSettings() {
-		assert.True(t, bytes.Contains(document, []byte("`"+setting.key+"`")), "docs/configuration.md lacks %s", setting.key)
+		assert.True(t, bytes.Contains(document, []byte("`"+setting.key+"`")), "docs/operate/configuration.md lacks %s", setting.key)
 	}
 }
 

@@ -126,7 +126,7 @@ func TestRelativePathIsAcceptedOnlyWithOneMeaning(t *testing.T) {
 }
 
 func TestExampleSecretsOfTheDocumentationAreRefused(t *testing.T) {
-	document, err := os.ReadFile("../../../docs/configuration.md")
+	document, err := os.ReadFile("../../../docs/operate/configuration.md")
 	require.NoError(t, err)
 	lines := regexp.MustCompile(`(?m)^(admin_token|cluster_secret|token_keys): .*`).FindAllString(string(document), -1)
 	require.Len(t, lines, 3)

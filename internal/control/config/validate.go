@@ -110,7 +110,7 @@ func (c Config) validateTokenKeys() error {
 			problems = append(problems, checkSecretLength(name, key))
 		} else if err := checkSigningKey(key); err != nil {
 			problems = append(problems, fmt.Errorf("%s %w. If tokens were signed with it, keep it unchanged after "+
-				"a new first key from `openssl rand -hex 32`; see Rotation in docs/security.md", name, err))
+				"a new first key from `openssl rand -hex 32`; see Rotation in docs/operate/security.md", name, err))
 		}
 	}
 	return errors.Join(problems...)

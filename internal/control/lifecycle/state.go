@@ -2,7 +2,7 @@
 // claims, moves, deletes and forgets it. It does no I/O. An executor reports
 // events to Step and performs the actions that Step returns.
 //
-// Every action that destroys data carries Evidence. docs/lifecycle.md has the diagram.
+// Every action that destroys data carries Evidence. docs/internals/lifecycle.md has the diagram.
 package lifecycle
 
 // State is what one node knows of one tenant. The zero State means that the node has nothing of it.

@@ -1,5 +1,5 @@
 // Package block encodes the compressed, checksummed unit of which segments and
-// snapshots consist. docs/format/block.md gives the byte layout.
+// snapshots consist. docs/internals/format/block.md gives the byte layout.
 package block
 
 import (

@@ -1,5 +1,5 @@
 // Package patch encodes a database page as its difference from the page's
-// previous image. docs/format/patch.md describes the byte layout.
+// previous image. docs/internals/format/patch.md describes the byte layout.
 package patch
 
 import (

@@ -1,5 +1,5 @@
 // Package segment encodes runs of one tenant's transactions.
-// docs/format/segment.md gives the byte layout.
+// docs/internals/format/segment.md gives the byte layout.
 package segment
 
 import (

@@ -60,13 +60,13 @@ func TestSeriesCountIsIndependentOfTenantCount(t *testing.T) {
 func TestAlertsDashboardAndRunbookUseExistingMetrics(t *testing.T) {
 	namePattern := regexp.MustCompile(`bilberry_[a-z_]+`)
 	exported := namePattern.FindAllString(scrapeMetrics(t), -1)
-	for _, path := range []string{"deploy/prometheus/alerts.yaml", "deploy/grafana/dashboard.json", "docs/runbook.md"} {
+	for _, path := range []string{"deploy/prometheus/alerts.yaml", "deploy/grafana/dashboard.json", "docs/operate/runbook.md"} {
 		assert.Subset(t, exported, namePattern.FindAllString(readRepositoryFile(t, path), -1), path)
 	}
 }
 
 func TestEveryAlertHasARunbookEntry(t *testing.T) {
-	headings := strings.Split(readRepositoryFile(t, "docs/runbook.md"), "\n")
+	headings := strings.Split(readRepositoryFile(t, "docs/operate/runbook.md"), "\n")
 	alerts := regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(readRepositoryFile(t, "deploy/prometheus/alerts.yaml"), -1)
 	require.NotEmpty(t, alerts)
 	for _, alert := range alerts {

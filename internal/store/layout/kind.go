@@ -1,4 +1,4 @@
-// Package layout is the table of the kinds of objects in a store. docs/format.md describes their content.
+// Package layout is the table of the kinds of objects in a store. docs/internals/format.md describes their content.
 package layout
 
 import (

@@ -1,6 +1,6 @@
 package layout
 
-// The kinds of objects. docs/format.md names the variable parts of their keys.
+// The kinds of objects. docs/internals/format.md names the variable parts of their keys.
 var (
 	Segment           = &Kind{"segment", "tenants/*/segments/*", "BBLK", Immutable, CopyData, DeleteUnreferenced | DeleteWithTenant, nil}
 	Snapshot          = &Kind{"snapshot", "tenants/*/snapshots/*/*", "BBLK", Immutable, CopyData, DeleteUnreferenced | DeleteWithTenant, nil}

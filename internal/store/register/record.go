@@ -9,7 +9,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 )
 
-// The layout of a copy is in docs/format/register.md.
+// The layout of a copy is in docs/internals/format/register.md.
 const (
 	magic         = "BBRG"
 	formatVersion = 1

@@ -1,4 +1,4 @@
-// Package bench runs the benchmark scenarios. docs/performance.md defines their metrics.
+// Package bench runs the benchmark scenarios. docs/operate/performance.md defines their metrics.
 package bench
 
 import (

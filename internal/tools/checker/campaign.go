@@ -1,4 +1,4 @@
-// Package checker tests the promises in docs/guarantees.md from outside: it records what
+// Package checker tests the promises in docs/use/guarantees.md from outside: it records what
 // clients send and receive while a cluster fails, and then judges the record.
 package checker
 

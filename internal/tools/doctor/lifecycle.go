@@ -116,7 +116,7 @@ func checkVersionsAreBounded(rules []types.LifecycleRule, prefix, server string)
 		return nil
 	}
 	return fmt.Errorf("versions accumulate, also while versioning is suspended: no enabled rule for all of prefix %q "+
-		"has %s; see \"Versioned buckets\" in docs/object-store.md", prefix, strings.Join(missingActions, ", or "))
+		"has %s; see \"Versioned buckets\" in docs/operate/object-store.md", prefix, strings.Join(missingActions, ", or "))
 }
 
 // ruleScope is the filter of a rule, which the API can express in three forms.

@@ -13,7 +13,7 @@ import (
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
-// Fault names a way in which a request fails. docs/testing.md describes each.
+// Fault names a way in which a request fails. docs/internals/testing.md describes each.
 type Fault string
 
 // The faults that a Rule can inject.

@@ -2,7 +2,7 @@ package judge
 
 import "strings"
 
-// These functions classify storage keys by the table in docs/format.md.
+// These functions classify storage keys by the table in docs/internals/format.md.
 
 func isPackKey(key string) bool { return strings.Contains(key, "/packs/") }
 
