@@ -142,3 +142,56 @@ Reviews and runs: [Overload scenarios](overload-scenarios.md); [Safety review of
 - [The final check after the fixes](final-check-after-the-fixes.md)
 
 Reviews and runs: [Baseline](baseline.md); [Figures of the first release: one server](first-release-figures.md); [Figures of the first release: the fleet](first-release-fleet-figures.md); [What broke on the way to 400 nodes](fleet.md); [What the safety work cost](cost-of-evidence.md); [The fault campaign](fault-campaign.md); [Campaigns of the whole-node simulation](simulation-campaigns.md); [The last failing seeds, and the reviews' open findings](simulation-triage.md); [Nodes that stayed unavailable after an index rollback](triage-index-rollbacks.md); [Failing seeds about expiry and reported damage](triage-expiry.md); [Failing seeds about destroyed last copies](triage-last-copies.md); [Intact points that did not restore](triage-intact-points.md); [Review of relaxed rules and replaced tests](rule-review.md); [Review of the tests, rules and promises that fixes changed](strictness-review.md); [Wrong timestamps after a suspension](triage-uncertain-time.md); [Design review](design-review.md); [Safety review](safety-review.md).
+
+## Promise codes
+
+Entries cite promises by these codes. [Guarantees](../docs/use/guarantees.md) has their current wording and limits, and the assumptions A1 to A5. F1 to F33 are [failures of other tools](other-tools-failures.md). The first to fourth releases are 0.1 to 0.4.
+
+| Code | Promise |
+|-|-|
+| B2, B5 | Any second of 30 days can be restored or forked, on a store with aborted uploads, timeouts and stale listings |
+| B6, P1 | Every txid up to the published position restores exactly, and never changes its meaning |
+| B7, P4 | A restore is exact, or fails and names the missing object |
+| B8, P5 | A log is kept until its backup is verified |
+| B9, P6 | No acknowledged write is lost, and no read is stale |
+| B11, P8 | Backups are restore-tested and repaired, and lost points are listed |
+| B13 | A snapshot upload is retried, and is never taken for complete when it is not |
+| P2 | Every transaction stays restorable for the whole retention |
+| P3, C16 | A time selects the last commit at or before it; an ambiguous one is refused |
+| P7 | Every generation but the first has a parent |
+| P9 | Backup lag is under 2 s for 99% of tenants |
+| P10, P11 | A fork is exact and outlives its source; so is each page that is read on demand |
+| P12 | No tenant can exhaust a node |
+| C1 | A refused request has no effect, and no write applies twice |
+| C3 | `sync` returns once earlier commits are backed up |
+| C4, C19 | An in-place restore or a reset is one transaction, and can be undone |
+| C5 | A name has one live tenant |
+| C6 | The last intact copy of a retained point is never destroyed |
+| C7 | One lost or torn copy of a record loses nothing |
+| C8 | A damaged local file reaches neither a client nor the store |
+| C9 | An outage or throttling is not taken for damage |
+| C10 | Audits run hourly, restore verifications daily and scrubs weekly |
+| C11, C12, C13 | Damage holds the position until its repair; it loses at most the txids up to the next snapshot; `verify` finds all of it |
+| C15 | Only `set-retention` shortens a retention |
+| C18 | A fork is deleted when it expires, and its pin is released |
+| C21, C22 | Snapshot uploads and hydration resume after a restart |
+| K1, K2, K3 | Every node serves every tenant; libSQL drivers and migration tools work; the dialect is SQLite's |
+| K4 | A reader sees one snapshot, and only durable state |
+| K7, K8, K9 | A stream survives moves; a repeated request writes once; writes fail after a rollback by error |
+| K11 | A table rebuild keeps child rows, and no commit adds an orphan |
+| K12 | Each SQL limit gives its error code |
+| K13, K14 | Admin replies follow the OpenAPI schema, and a mistyped field is refused |
+| K16, K17 | Listings are ordered and complete; an asynchronous call survives a disconnection |
+| K19, K20, K21 | A token reaches only its tenant; a revocation applies at once, also to tokens obtained through that one |
+| K25 | The console acts on the txid that it previewed |
+| L1, L2, L3 | At the limit of the log, the disk and the memory, the largest tenant is refused first |
+| L5, L6 | One tenant's backlog delays no other's backup; every wait is bounded |
+| O3 | Exit codes and `--json` errors are as documented |
+| O5, O6 | An import gives the file's bytes or nothing, and refuses damaged input |
+| O7, O8, O9 | A failover, a stop and a drain lose nothing and need no operator |
+| O10, O11 | `node remove` loses nothing; `accept-loss` lists what it loses |
+| O12 | Nodes rebalance their tenants |
+| O13, O14 | A node refuses a foreign or outdated store; the procedures for moves and rebuilds work |
+| O15 | An emptied bucket is rebuilt from the live databases |
+| O16, O18, O20 | `doctor` finds harmful settings; health checks answer; store errors are retried |
+| V2, V5 | A cluster upgrades node by node; MinIO, SeaweedFS and the emulator work |
