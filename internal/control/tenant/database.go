@@ -15,6 +15,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/resource"
+	"bilberry.dev/bilberry/internal/control/admission"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/control/localcopy"
 	"bilberry.dev/bilberry/internal/format/manifest"
@@ -46,7 +47,7 @@ type database struct {
 	mutex       sync.Mutex
 	pages       *pagestore.Store
 	engine      *engine.Database
-	descriptors databaseReservation // of pages
+	descriptors admission.DatabaseReservation // of pages
 	userCount   int
 	lastUsed    time.Time
 	closedErr   error
@@ -115,7 +116,7 @@ func (d *database) openInBackground(ctx context.Context) {
 }
 
 func (d *database) openPages(ctx context.Context) error {
-	descriptors, err := d.executor.host.reserveDescriptors(ctx, d.share)
+	descriptors, err := d.executor.host.openDatabases.ReserveDescriptors(ctx, d.share)
 	if err != nil {
 		return err
 	}
@@ -147,7 +148,7 @@ func (d *database) openPages(ctx context.Context) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.pages, d.lastUsed = pages, time.Now()
-	d.descriptors, descriptors = descriptors, databaseReservation{}
+	d.descriptors, descriptors = descriptors, admission.DatabaseReservation{}
 	return nil
 }
 

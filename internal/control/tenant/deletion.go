@@ -48,7 +48,7 @@ func (t *Tenant) recordDeletion(next *manifest.Manifest) error {
 type eviction struct{ tenant *Tenant }
 
 func (e eviction) isDue() bool {
-	if !e.tenant.host.admission.isDiskSpaceLow() {
+	if !e.tenant.host.writes.IsDiskSpaceLow() {
 		return false
 	}
 	state := e.tenant.executor.getState()

@@ -42,7 +42,7 @@ type ForkRequest struct {
 func (m *Manager) Fork(ctx context.Context, request ForkRequest) (*Tenant, chain.Position, error) {
 	shared := m.host
 	if request.SharesLimits {
-		creations := shared.getHistoryLimits(resource.Owner(request.Name.Creator.Share.Tenant.String())).forkCreations
+		creations := shared.history.GetLimits(resource.Owner(request.Name.Creator.Share.Tenant.String())).ForkCreations
 		if err := creations.Acquire(ctx, 1); err != nil {
 			return nil, chain.Position{}, err
 		}

@@ -46,8 +46,8 @@ func (m *Manager) readTokens(ctx context.Context, id chain.TenantID) (manifest.T
 
 // ListForks returns a page of the tenant's live forks. If tokenID is not empty, it has only those that this token made.
 func (t *Tenant) ListForks(ctx context.Context, tokenID, cursor string, limit int) (adminapi.TenantList, error) {
-	limits := t.host.getHistoryLimits(t.share)
-	endListing, err := limits.beginListing(ctx, tokenID)
+	limits := t.host.history.GetLimits(t.share)
+	endListing, err := limits.BeginListing(ctx, tokenID)
 	if err != nil {
 		return adminapi.TenantList{}, err
 	}
@@ -55,7 +55,7 @@ func (t *Tenant) ListForks(ctx context.Context, tokenID, cursor string, limit in
 	if err := t.confirmServing(ctx); err != nil {
 		return adminapi.TenantList{}, err
 	}
-	forks, nextCursor, err := catalog.ListForks(ctx, limits.listingStore, t.id, tokenID, cursor, limit)
+	forks, nextCursor, err := catalog.ListForks(ctx, limits.ListingStore, t.id, tokenID, cursor, limit)
 	page := adminapi.TenantList{NextCursor: nextCursor}
 	for _, fork := range forks {
 		if tokenID == "" || fork.GetCreator().TokenID == tokenID {

@@ -14,6 +14,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/task"
+	"bilberry.dev/bilberry/internal/control/admission"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/localcopy"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
@@ -34,20 +35,19 @@ type host struct {
 	tasks         *task.Group
 	registry      *registry
 	copies        *localcopy.Disk
-	admission     admission
+	writes        *admission.Writes
 	storedSpace   *storedSpace
-	openDatabases *openDatabases
+	openDatabases *admission.OpenDatabases
 	pageBudget    *pagestore.Budget
 	heapBudget    *engine.HeapBudget
 	restoreBudget *restore.Budget
 	pastPoints    *pastsql.Pool
-	hydrations    *hydrationQueue
+	hydrations    *admission.HydrationQueue
 	revocations   *revocationLeases
 	fileFailures  fileFailures
 	handoffs      handoffVersions
 	inherited     inheritedManifests
-	// historyLimits maps a resource.Owner to its *historyLimits.
-	historyLimits sync.Map
+	history       *admission.History
 	// repeatedReports has a key for each running call of repeatDamageReport.
 	repeatedReports sync.Map
 	// recoveries bounds the databases that open in the background, and readBacks the verifications before evictions.
@@ -62,12 +62,13 @@ func newHost(ctx context.Context, options Options) *host {
 		registry:      newRegistry(),
 		revocations:   newRevocationLeases(),
 		pageBudget:    pagestore.NewBudget(memory.DirtyPageBytes),
-		admission:     admission{files: options.FS, disk: options.Resources.Disk, config: options.Config, log: options.Log},
+		writes:        admission.NewWrites(options.Config, options.FS, options.Resources.Disk, options.Log),
+		history:       admission.NewHistory(options.Store, options.Resources.Descriptors),
 		storedSpace:   newStoredSpace(options.Resources.Disk),
-		openDatabases: newOpenDatabases(options.Resources.Descriptors),
+		openDatabases: admission.NewOpenDatabases(options.Resources.Descriptors),
 		heapBudget:    engine.NewHeapBudget(options.Resources.Memory, memory.IdleHeapBytes).LimitMappings(options.Resources.Mappings, options.Resources.IdleMappings),
 		restoreBudget: restore.NewBudget(memory.RestoreBytes),
-		hydrations:    newHydrationQueue(memory.RestoreBytes),
+		hydrations:    admission.NewHydrationQueue(memory.RestoreBytes),
 		recoveries:    semaphore.NewWeighted(recoveryConcurrency),
 		readBacks:     semaphore.NewWeighted(readBackConcurrency),
 	}
@@ -108,6 +109,10 @@ func (h *host) withExecutor(id chain.TenantID, use func(*executor) error) error 
 	return use(acquired)
 }
 
+func (h *host) selectIdleTimeout() time.Duration {
+	return h.openDatabases.SelectIdleTimeout(h.Config.IdleTimeout)
+}
+
 func (h *host) isDraining() bool { return h.Membership.Self().Draining }
 
 func (h *host) newNotOwnerError(id chain.TenantID) error {
@@ -139,7 +144,7 @@ func retryUntilDefinite(ctx context.Context, attempt func(context.Context) error
 
 func (h *host) reclaimLog(ctx context.Context) {
 	for range task.Repeat(ctx, "log reclamation", reclaimInterval) {
-		maxWastedBytes := min(h.Config.MaxLogBytes, h.admission.latest.Load().diskFreeBytes) / 8
+		maxWastedBytes := min(h.Config.MaxLogBytes, h.writes.GetStats().DiskFreeBytes) / 8
 		// Below the size of a few log files, copying frees nothing.
 		maxWastedBytes = cmp.Or(h.Resources.Machine.WastedLogBytes, max(maxWastedBytes, 128<<20))
 		if err := h.Log.Reclaim(ctx, maxWastedBytes); err != nil && ctx.Err() == nil {

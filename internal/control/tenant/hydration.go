@@ -16,11 +16,15 @@ import (
 	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 )
 
 const (
+	// hydrationShare gives all hydrations together one tenant's share of the cores.
+	hydrationShare resource.Owner = "hydration"
+
 	maxHydrationRetryDelay = 30 * time.Second
 	// forkHydrationDelay keeps a hydration of minDelayedBytes or more from
 	// competing with its fork's creation and first statements.
@@ -94,7 +98,7 @@ func (h *hydration) runAttempts(ctx context.Context, wakeup contextutil.Signal) 
 
 func (h *hydration) runAttempt(ctx context.Context) (isStillNeeded bool) {
 	attempt, isStandby := h.attemptCount.Add(1), func() bool { return h.executor.getTenant() == nil }
-	err := h.executor.host.hydrations.runHydration(ctx, h.executor.local.MeasureAbsentPages(), isStandby, h.hydratePages)
+	err := h.executor.host.hydrations.RunHydration(ctx, h.executor.local.MeasureAbsentPages(), isStandby, h.hydratePages)
 	var previousDamage, diskRefusal *error
 	if isDiskRefusal(err) {
 		diskRefusal = &err

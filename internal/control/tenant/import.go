@@ -9,6 +9,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/resource"
+	"bilberry.dev/bilberry/internal/control/admission"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/sqlite/importer"
 )
@@ -50,7 +51,7 @@ func prepareUpload(ctx context.Context, shared *host, upload *temporaryFile, opt
 		return adminapi.ImportReport{}, err
 	}
 	amount := computeImportReservation(options.Format, info.Size(), heapBytes, memory.GetUsage().Capacity)
-	reservation, err := waitForReservation(ctx, memory, creationShare, amount)
+	reservation, err := admission.WaitForReservation(ctx, memory, creationShare, amount)
 	if err != nil {
 		return adminapi.ImportReport{}, err
 	}

@@ -17,8 +17,7 @@ import (
 const (
 	maintenanceInterval   = 200 * time.Millisecond
 	checkpointConcurrency = 8
-	// reduceInterval spaces early compactions while the log stays large without growing.
-	reduceInterval = 5 * time.Second
+	maintenanceRetryDelay = 5 * time.Second
 )
 
 // maintenance frees the log space, memory and disk space that served tenants no longer need.
@@ -38,18 +37,10 @@ func newMaintenance(shared *host) *maintenance {
 }
 
 func (m *maintenance) maintainTenants(ctx context.Context) {
-	admission, maxLogBytes := &m.host.admission, m.host.Config.MaxLogBytes
-	lastReduction := new(spaceSample)
 	defer m.host.storedSpace.releaseAll()
 	for range task.Repeat(ctx, "tenant maintenance", maintenanceInterval) {
-		sample := admission.measureSpace()
-		isLogLarge := (admission.computeUtilization(sample) >= reduceThreshold || admission.isDiskSpaceLow()) &&
-			sample.Bytes > min(maxLogBytes, sample.diskFreeBytes, max(0, sample.disk.Capacity-sample.disk.Reserved))/10
-		isDue := int64(sample.logEnd-lastReduction.logEnd) > maxLogBytes/10 ||
-			sample.time.Sub(lastReduction.time) > reduceInterval
-		if isLogLarge && isDue {
+		if m.host.writes.MeasureSpace(); m.host.writes.ShouldReduceLog() {
 			m.host.Backups.ReduceLog()
-			lastReduction = sample
 		}
 		m.host.storedSpace.releaseUnloaded()
 		for _, tenant := range m.host.registry.listTenants() {
@@ -91,7 +82,7 @@ func (m *maintenance) maintainTenant(ctx context.Context, tenant *Tenant) {
 	err = errors.Join(err, tenant.retention.closeIdleDatabase(ctx, m.host.selectIdleTimeout()))
 	m.checkpoints.Release(1)
 	err = errors.Join(err, tenant.retention.voidAbortedParts(ctx), eviction{tenant}.evictIfDue(ctx), tenant.deleteIfDue(ctx))
-	if err != nil && tenant.requests.getClosedError() == nil && contextutil.Sleep(ctx, reduceInterval) {
+	if err != nil && tenant.requests.getClosedError() == nil && contextutil.Sleep(ctx, maintenanceRetryDelay) {
 		slog.Warn("tenant maintenance failed and is retried", "tenant", tenant.name, "error", err)
 	}
 }

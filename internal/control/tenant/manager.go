@@ -81,7 +81,6 @@ func Start(ctx context.Context, options Options, previous *Manager) *Manager {
 	shared := newHost(ctx, options)
 	shared.inherited.entries = collectManifests(previous)
 	manager := &Manager{host: shared, rebalancer: &rebalancer{host: shared}}
-	shared.admission.measureSpace()
 	shared.tasks.Go(manager.loadAll)
 	shared.tasks.Go(newMaintenance(shared).maintainTenants)
 	shared.tasks.Go(shared.reclaimLog)
@@ -183,17 +182,16 @@ type Stats struct {
 
 // Stats returns the current gauges and counters.
 func (m *Manager) Stats() Stats {
-	admission := &m.host.admission
-	space := admission.latest.Load()
+	space := m.host.writes.GetStats()
 	hostedCount, namedCount := m.host.registry.countTenants()
 	return Stats{
 		Loaded:          m.loaded.Load(),
-		Full:            admission.computeUtilization(space) >= throttleThreshold,
-		Load:            hostedCount + int(space.logBytesPerSecond)>>16,
+		Full:            space.IsFull,
+		Load:            hostedCount + int(space.LogBytesPerSecond)>>16,
 		TenantCount:     namedCount,
-		LogBytes:        space.Bytes,
-		DiskFreeBytes:   space.diskFreeBytes,
-		WritesThrottled: admission.throttledCount.Load(),
-		WritesRefused:   admission.refusedCount.Load(),
+		LogBytes:        space.LogBytes,
+		DiskFreeBytes:   space.DiskFreeBytes,
+		WritesThrottled: space.ThrottledCount,
+		WritesRefused:   space.RefusedCount,
 	}
 }

@@ -32,8 +32,8 @@ func (t *Tenant) OpenPastSession(ctx context.Context, point chain.Point) (*engin
 
 // openPastDatabase requires a ctx that lasts until the result is closed.
 func (t *Tenant) openPastDatabase(ctx context.Context, point chain.Point) (*pastsql.Database, error) {
-	shared, limits := t.host, t.host.getHistoryLimits(t.share)
-	reader := t.getBackup().NewReaderOf(limits.pastSQLStore)
+	shared, limits := t.host, t.host.history.GetLimits(t.share)
+	reader := t.getBackup().NewReaderOf(limits.PastSQLStore)
 	cpuShare := shared.Scheduler.OpenGroup(t.share)
 	context.AfterFunc(ctx, cpuShare.Close)
 	options := restore.PageOptions{
@@ -46,13 +46,13 @@ func (t *Tenant) openPastDatabase(ctx context.Context, point chain.Point) (*past
 		},
 	}
 	shared.tasks.Go(func(context.Context) { reader.PrefetchPoint(ctx, point, options) })
-	position, err := t.resolvePoint(objectstore.WithUrgentReads(ctx), limits.pastSQLStore, point)
+	position, err := t.resolvePoint(objectstore.WithUrgentReads(ctx), limits.PastSQLStore, point)
 	if err != nil {
 		return nil, markTransient(err)
 	}
-	options.Slots = limits.selectRestoreSlots(int64(position.PageCount) * int64(reader.Manifest().PageSize))
+	options.Slots = limits.SelectRestoreSlots(int64(position.PageCount) * int64(reader.Manifest().PageSize))
 	// The point may have been published after reader was made.
-	pages, err := t.getBackup().NewReaderOf(limits.pastSQLStore).OpenPages(ctx, position, options)
+	pages, err := t.getBackup().NewReaderOf(limits.PastSQLStore).OpenPages(ctx, position, options)
 	if err != nil {
 		return nil, markTransient(err)
 	}

@@ -51,7 +51,7 @@ func (h *host) checkOwnerIsHydrated(ctx context.Context, current *manifest.Manif
 		// The owner may have failed, and damage may keep every node without a copy from claiming the tenant.
 		_, _ = h.loadTenant(ctx, current.Tenant)
 	}
-	if !failure.IsDamage(err) && h.admission.isDiskSpaceLow() {
+	if !failure.IsDamage(err) && h.writes.IsDiskSpaceLow() {
 		return nil // The proof from the store must be enough.
 	}
 	return err

@@ -16,7 +16,7 @@ import (
 
 // ResolvePoint is resolvePoint for a call that is not an operation, and so needs a limit of its own.
 func (t *Tenant) ResolvePoint(ctx context.Context, point chain.Point) (chain.Position, error) {
-	return t.resolvePoint(ctx, t.host.getHistoryLimits(t.share).pointStore, point)
+	return t.resolvePoint(ctx, t.host.history.GetLimits(t.share).PointStore, point)
 }
 
 // resolvePoint waits for point to be published, and returns its position.

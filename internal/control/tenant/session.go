@@ -51,7 +51,7 @@ func (t *Tenant) newEngineOptions() engine.Options {
 		RefusesDoubleQuotedStrings: func() bool { return !t.getBackup().Manifest().AllowsDoubleQuotedStrings() },
 		AllowsNewFunctions:         t.host.isUpgraded,
 		AdmitLargeCommit: func(sizeBytes int64) (func(), error) {
-			return t.host.admission.admitLargeCommit(t.log, sizeBytes)
+			return t.host.writes.AdmitLargeCommit(t.log, sizeBytes)
 		},
 		Limits: engine.Limits{
 			QueryTimeout:       settings.QueryTimeout,
@@ -94,9 +94,9 @@ func (g commitGate) AdmitWrite(ctx context.Context, isDeletion bool) error {
 		return err // No restore could give back a commit on such files.
 	}
 	if isDeletion {
-		return g.host.admission.admitDeletion(ctx, g.log.Size(), &g.deletionLogLimit)
+		return g.host.writes.AdmitDeletion(ctx, g.log.Size(), &g.deletionLogLimit)
 	}
-	err := g.host.admission.admitWrite(ctx, g.log.Size())
+	err := g.host.writes.AdmitWrite(ctx, g.log.Size())
 	if err == nil {
 		g.deletionLogLimit.Store(0)
 	}

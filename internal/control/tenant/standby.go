@@ -61,7 +61,7 @@ func (m *Manager) followTenant(ctx context.Context, request followRequest) (resp
 
 // mayKeepStandby is true in spite of refused work that would not fit without the standbys either, and may be retried forever.
 func (e *executor) mayKeepStandby() bool {
-	return !e.host.isDraining() && !e.host.admission.needsDiskSpace(func() (totalBytes int64) {
+	return !e.host.isDraining() && !e.host.writes.NeedsDiskSpace(func() (totalBytes int64) {
 		for _, other := range e.host.registry.listExecutors() {
 			if other == e || other.getState().Copy == lifecycle.CopyStandby {
 				totalBytes += 2 * other.standbyBytes.Load() // Its journal and undo images take space too.

@@ -58,7 +58,7 @@ func (f *temporaryFile) restorePosition(
 		options.Throttle = func(ctx context.Context, _ int) (func(), error) { return cpuShare.AcquireSlot(ctx) }
 	}
 	if f.priority == resource.Normal && f.share != creationShare {
-		options.Slots = f.host.getHistoryLimits(f.share).selectRestoreSlots(sizeBytes)
+		options.Slots = f.host.history.GetLimits(f.share).SelectRestoreSlots(sizeBytes)
 	}
 	return reader.ToFile(ctx, chain.AtTxid(position.Txid), f.path, options)
 }

@@ -1,4 +1,4 @@
-package tenant
+package admission
 
 import (
 	"sync"
@@ -13,21 +13,21 @@ type largeCommits struct {
 	expectedBytes map[*nodelog.TenantLog]int64
 }
 
-// admitLargeCommit refuses a commit of sizeBytes to log if the node log is full without it. Transactions
-// of different tenants that overlap have all passed admitWrite at the same utilization.
-func (a *admission) admitLargeCommit(log *nodelog.TenantLog, sizeBytes int64) (release func(), err error) {
-	commits, tenantCap := &a.largeCommits, a.getTenantCap()
+// AdmitLargeCommit refuses a commit of sizeBytes to log if the node log is full without it. Transactions
+// of different tenants that overlap have all passed AdmitWrite at the same utilization.
+func (w *Writes) AdmitLargeCommit(log *nodelog.TenantLog, sizeBytes int64) (release func(), err error) {
+	commits, tenantCap := &w.largeCommits, w.getTenantCap()
 	commits.mutex.Lock()
 	defer commits.mutex.Unlock()
 	var logBytes int64
 	for other, expectedBytes := range commits.expectedBytes {
 		logBytes += max(0, min(expectedBytes, tenantCap)-other.Size())
 	}
-	if logBytes += a.log.MeasureUsage(tenantCap).CappedBytes; logBytes >= a.config.MaxLogBytes {
-		a.refusedCount.Add(1)
+	if logBytes += w.log.MeasureUsage(tenantCap).CappedBytes; logBytes >= w.config.MaxLogBytes {
+		w.refusedCount.Add(1)
 		return nil, failure.Errorf(failure.BacklogFull,
 			"the transaction is rolled back: concurrent ones have filled the node log to %d bytes (max_log_bytes %d)",
-			logBytes, a.config.MaxLogBytes)
+			logBytes, w.config.MaxLogBytes)
 	}
 	if commits.expectedBytes == nil {
 		commits.expectedBytes = map[*nodelog.TenantLog]int64{}

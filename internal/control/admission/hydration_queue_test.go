@@ -1,4 +1,4 @@
-package tenant
+package admission
 
 import (
 	"context"
@@ -12,14 +12,14 @@ import (
 )
 
 // startHydration sends sizeBytes to started at each attempt. An attempt takes a minute.
-func startHydration(t *testing.T, queue *hydrationQueue, sizeBytes int64, isStandby bool, started chan<- int64) {
+func startHydration(t *testing.T, queue *HydrationQueue, sizeBytes int64, isStandby bool, started chan<- int64) {
 	hydrate := func(ctx context.Context) error {
 		started <- sizeBytes
 		contextutil.Sleep(ctx, time.Minute)
 		return ctx.Err()
 	}
 	go func() {
-		for queue.runHydration(t.Context(), sizeBytes, func() bool { return isStandby }, hydrate) != nil {
+		for queue.RunHydration(t.Context(), sizeBytes, func() bool { return isStandby }, hydrate) != nil {
 			if !contextutil.Sleep(t.Context(), time.Second) {
 				return
 			}
@@ -30,7 +30,7 @@ func startHydration(t *testing.T, queue *hydrationQueue, sizeBytes int64, isStan
 
 func TestOwnersPreemptAndOvertakeStandbys(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		queue, started := newHydrationQueue(0), make(chan int64, 4)
+		queue, started := NewHydrationQueue(0), make(chan int64, 4)
 		startHydration(t, queue, 1<<30, true, started)
 		startHydration(t, queue, 9<<30, false, started)
 		require.Len(t, started, 2, "the owner does not wait for the standby")
@@ -38,13 +38,13 @@ func TestOwnersPreemptAndOvertakeStandbys(t *testing.T) {
 		time.Sleep(time.Hour)
 		require.Equal(t, []int64{1 << 30, 9 << 30, 60 << 30, 1 << 30}, []int64{<-started, <-started, <-started, <-started})
 		synctest.Wait() // It orders the last hydration before this read.
-		require.Equal(t, newHydrationQueue(0).freeBytes, queue.freeBytes)
+		require.Equal(t, NewHydrationQueue(0).freeBytes, queue.freeBytes)
 	})
 }
 
 func TestSmallHydrationsOvertakeLargeOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		queue, started := newHydrationQueue(0), make(chan int64, 4)
+		queue, started := NewHydrationQueue(0), make(chan int64, 4)
 		for _, sizeBytes := range []int64{60 << 30, 9 << 30, 1 << 30, 30 << 20} {
 			startHydration(t, queue, sizeBytes, false, started)
 		}

@@ -1,4 +1,4 @@
-package tenant
+package admission
 
 import (
 	"context"
@@ -7,12 +7,9 @@ import (
 	"sync"
 
 	"bilberry.dev/bilberry/internal/base/contextutil"
-	"bilberry.dev/bilberry/internal/base/resource"
 )
 
 const (
-	// hydrationShare gives all hydrations together one tenant's share of the cores.
-	hydrationShare resource.Owner = "hydration"
 	// A hydration counts with its buffers, which hold its absent pages up to maxHydrationBytes.
 	minHydrationBytes = 8 << 20
 	maxHydrationBytes = 128 << 20
@@ -20,9 +17,9 @@ const (
 	smallHydrationBytes = 96 << 20
 )
 
-// hydrationQueue bounds the memory of the running hydrations, and starts the smallest first.
+// HydrationQueue bounds the memory of the running hydrations, and starts the smallest first.
 // Owners go before standbys, which serve no request, and preempt them.
-type hydrationQueue struct {
+type HydrationQueue struct {
 	mutex     sync.Mutex
 	freeBytes int64
 	// waiting is ascending by absentBytes.
@@ -42,13 +39,14 @@ func (q *queuedHydration) getMemoryBytes() int64 {
 	return min(max(q.absentBytes, minHydrationBytes), maxHydrationBytes)
 }
 
-func newHydrationQueue(memoryBytes int64) *hydrationQueue {
+// NewHydrationQueue returns a queue whose running hydrations use about memoryBytes.
+func NewHydrationQueue(memoryBytes int64) *HydrationQueue {
 	largeCount := max(1, (memoryBytes-smallHydrationBytes)/maxHydrationBytes)
-	return &hydrationQueue{freeBytes: largeCount*maxHydrationBytes + smallHydrationBytes}
+	return &HydrationQueue{freeBytes: largeCount*maxHydrationBytes + smallHydrationBytes}
 }
 
-// runHydration calls hydrate once it has memory. It cancels a standby's call when an owner needs that memory.
-func (q *hydrationQueue) runHydration(
+// RunHydration calls hydrate once it has memory. It cancels a standby's call when an owner needs that memory.
+func (q *HydrationQueue) RunHydration(
 	ctx context.Context, absentBytes int64, isStandby func() bool, hydrate func(context.Context) error,
 ) error {
 	ctx, cancel := context.WithCancel(ctx)
@@ -71,7 +69,7 @@ func (q *hydrationQueue) runHydration(
 	return hydrate(ctx)
 }
 
-func (q *hydrationQueue) updateAndAdmit(update func()) {
+func (q *HydrationQueue) updateAndAdmit(update func()) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for update(); len(q.waiting) > 0; {
@@ -91,7 +89,7 @@ func (q *hydrationQueue) updateAndAdmit(update func()) {
 }
 
 // preemptStandbys frees up to missingBytes. A standby keeps the pages that it has, and its next attempt continues.
-func (q *hydrationQueue) preemptStandbys(missingBytes int64) {
+func (q *HydrationQueue) preemptStandbys(missingBytes int64) {
 	for _, entry := range q.running {
 		if missingBytes > 0 && entry.isStandby() {
 			entry.cancel()

@@ -1,4 +1,4 @@
-package tenant
+package admission
 
 import (
 	"context"

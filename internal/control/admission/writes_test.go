@@ -1,4 +1,4 @@
-package tenant
+package admission
 
 import (
 	"sync/atomic"
@@ -41,14 +41,14 @@ func TestHeavyWritersAreThrottledAndRefusedFirst(t *testing.T) {
 		"bulk transaction over limit": {tenantSizes{60_000, 10}, []string{"refused", "admitted"}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			control := admission{
+			control := Writes{
 				files: vfs.OS, config: &config.Config{DataDir: t.TempDir(), MaxLogBytes: 1000}, log: scenario.sizes,
 			}
-			control.measureSpace()
+			control.MeasureSpace()
 			var outcomes []string
 			for _, size := range scenario.sizes {
 				startTime, outcome := time.Now(), "admitted"
-				if err := control.admitWrite(t.Context(), size); err != nil {
+				if err := control.AdmitWrite(t.Context(), size); err != nil {
 					require.Equal(t, failure.BacklogFull, failure.CodeOf(err))
 					outcome = "refused"
 				} else if time.Since(startTime) > 0 {
@@ -62,22 +62,22 @@ func TestHeavyWritersAreThrottledAndRefusedFirst(t *testing.T) {
 }
 
 func TestRefusedTenantMayLogAFixedAmountOfDeletions(t *testing.T) {
-	control := admission{files: vfs.OS, config: &config.Config{DataDir: t.TempDir(), MaxLogBytes: 1000}, log: tenantSizes{5000, 200}}
-	control.measureSpace()
+	control := Writes{files: vfs.OS, config: &config.Config{DataDir: t.TempDir(), MaxLogBytes: 1000}, log: tenantSizes{5000, 200}}
+	control.MeasureSpace()
 	var logLimit atomic.Int64
-	require.Error(t, control.admitWrite(t.Context(), 5000))
-	require.NoError(t, control.admitDeletion(t.Context(), 5000, &logLimit))
-	require.NoError(t, control.admitDeletion(t.Context(), 5249, &logLimit))
-	require.Equal(t, failure.BacklogFull, failure.CodeOf(control.admitDeletion(t.Context(), 5250, &logLimit)))
+	require.Error(t, control.AdmitWrite(t.Context(), 5000))
+	require.NoError(t, control.AdmitDeletion(t.Context(), 5000, &logLimit))
+	require.NoError(t, control.AdmitDeletion(t.Context(), 5249, &logLimit))
+	require.Equal(t, failure.BacklogFull, failure.CodeOf(control.AdmitDeletion(t.Context(), 5250, &logLimit)))
 }
 
 func TestSmallLogIsNotBlamedForAFullDisk(t *testing.T) {
 	const reserveBytes = 64 << 20
-	control := admission{
+	control := Writes{
 		files: memfs.NewDisk(reserveBytes * 5 / 4).NewProcess(nil), log: tenantSizes{1000},
 		config: &config.Config{DataDir: "/", MaxLogBytes: 1 << 30, MinFreeDiskBytes: reserveBytes},
 	}
-	control.measureSpace()
-	require.NoError(t, control.admitWrite(t.Context(), 1000))
-	require.Equal(t, failure.BacklogFull, failure.CodeOf(control.admitWrite(t.Context(), reserveBytes/4)))
+	control.MeasureSpace()
+	require.NoError(t, control.AdmitWrite(t.Context(), 1000))
+	require.Equal(t, failure.BacklogFull, failure.CodeOf(control.AdmitWrite(t.Context(), reserveBytes/4)))
 }

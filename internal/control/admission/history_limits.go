@@ -1,4 +1,4 @@
-package tenant
+package admission
 
 import (
 	"cmp"
@@ -33,33 +33,47 @@ const (
 	forkDescriptors = 32
 )
 
-// historyLimits bounds what the requests of one share read of their history from the store.
-type historyLimits struct {
-	pointStore, pastSQLStore objectstore.Store
+// HistoryLimits bounds what the requests of one share read of their history from the store.
+type HistoryLimits struct {
+	PointStore, PastSQLStore objectstore.Store
 	largeRestores            *semaphore.Weighted
-	// forkCreations and listingStore bound store connections, which no descriptor share covers.
-	forkCreations *semaphore.Weighted
-	listingStore  objectstore.Store
+	// ForkCreations and ListingStore bound store connections, which no descriptor share covers.
+	ForkCreations *semaphore.Weighted
+	ListingStore  objectstore.Store
 	// runningListings maps a token id to a channel that the end of its listing of forks closes.
 	runningListings sync.Map
 }
 
-func (h *host) getHistoryLimits(share resource.Owner) *historyLimits {
-	limits, found := h.historyLimits.Load(share)
-	if !found {
-		limits, _ = h.historyLimits.LoadOrStore(share, &historyLimits{
-			pointStore:    limitReadRate(h.Store, pointBytesPerSecond),
-			pastSQLStore:  limitReadRate(h.Store, pastSQLBytesPerSecond),
-			largeRestores: semaphore.NewWeighted(1),
-			forkCreations: semaphore.NewWeighted(max(1, h.Resources.Descriptors.GetUsage().Capacity/forkDescriptors)),
-			listingStore:  objectstore.LimitReads(h.Store, maxListingReadCount, math.MaxInt64),
-		})
-	}
-	return limits.(*historyLimits)
+// History holds the HistoryLimits of each share.
+type History struct {
+	store       objectstore.Store
+	descriptors *resource.Pool
+	// limits maps a resource.Owner to its *HistoryLimits.
+	limits sync.Map
 }
 
-// beginListing admits one listing of tokenID at a time, so that one token's stalled reads do not fill listingStore.
-func (l *historyLimits) beginListing(ctx context.Context, tokenID string) (end func(), err error) {
+// NewHistory returns the limits on reads of store, for a node that has descriptors.
+func NewHistory(store objectstore.Store, descriptors *resource.Pool) *History {
+	return &History{store: store, descriptors: descriptors}
+}
+
+// GetLimits returns the same HistoryLimits for each call with share.
+func (h *History) GetLimits(share resource.Owner) *HistoryLimits {
+	limits, found := h.limits.Load(share)
+	if !found {
+		limits, _ = h.limits.LoadOrStore(share, &HistoryLimits{
+			PointStore:    limitReadRate(h.store, pointBytesPerSecond),
+			PastSQLStore:  limitReadRate(h.store, pastSQLBytesPerSecond),
+			largeRestores: semaphore.NewWeighted(1),
+			ForkCreations: semaphore.NewWeighted(max(1, h.descriptors.GetUsage().Capacity/forkDescriptors)),
+			ListingStore:  objectstore.LimitReads(h.store, maxListingReadCount, math.MaxInt64),
+		})
+	}
+	return limits.(*HistoryLimits)
+}
+
+// BeginListing admits one listing of tokenID at a time, so that one token's stalled reads do not fill ListingStore.
+func (l *HistoryLimits) BeginListing(ctx context.Context, tokenID string) (end func(), err error) {
 	ended := make(chan struct{})
 	for {
 		running, isRunning := l.runningListings.LoadOrStore(tokenID, ended)
@@ -75,8 +89,8 @@ func (l *historyLimits) beginListing(ctx context.Context, tokenID string) (end f
 	}
 }
 
-// selectRestoreSlots returns the restore.Options.Slots of a database of sizeBytes.
-func (l *historyLimits) selectRestoreSlots(sizeBytes int64) *semaphore.Weighted {
+// SelectRestoreSlots returns the restore.Options.Slots of a database of sizeBytes.
+func (l *HistoryLimits) SelectRestoreSlots(sizeBytes int64) *semaphore.Weighted {
 	if sizeBytes <= serialRestoreBytes {
 		return nil
 	}
