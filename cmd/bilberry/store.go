@@ -3,7 +3,8 @@ package main
 import "github.com/spf13/cobra"
 
 func newStoreCommand() *cobra.Command {
-	return newGroupCommand("store", "Mirror and move the object store", newStoreMirrorCommand(), newStorePromoteCommand(), newStoreAddURLCommand())
+	return newGroupCommand("store", "Mirror, repair and move the object store",
+		newStoreMirrorCommand(), newStoreRepairCommand(), newStorePromoteCommand(), newStoreAddURLCommand())
 }
 
 func newClusterCommand() *cobra.Command {

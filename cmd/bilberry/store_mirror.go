@@ -37,7 +37,7 @@ The process only reads the source, and has no state: it can be killed and starte
 It ends when the target stops being a mirror of the source. "restore", "sql --store" and
 "tenant list --store" read a mirror, and "cluster recover" makes a cluster of it.
 
-` + targetCredentialsHelp,
+` + targetFlag.getCredentialsHelp(),
 		Example: `  bilberry store mirror --store s3://backups/production --to "s3://backups-west/production?region=us-west-2" --listen 127.0.0.1:9400
   bilberry store mirror --store s3://backups/production --to s3://drills/today --once`,
 		Args: checkArgumentCount,
@@ -51,7 +51,7 @@ It ends when the target stops being a mirror of the source. "restore", "sql --st
 	setFlagCompletions(command, "listen")
 	setFlagCompletions(command, "gc-grace")
 	addStoreFlag(command)
-	addTargetFlags(command)
+	targetFlag.addFlags(command)
 	return command
 }
 
@@ -77,7 +77,7 @@ func (f mirrorFlags) runMirror(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	target, err := openTargetStore(command)
+	target, err := targetFlag.openStore(command)
 	if err != nil {
 		return err
 	}

@@ -46,7 +46,7 @@ Start them with the target as store_url, on their existing disks.
 A failure before the source is retired makes it active again. If the command is killed,
 repeat it, or run it with --abort.
 
-` + targetCredentialsHelp,
+` + targetFlag.getCredentialsHelp(),
 		Example: `  bilberry store promote --store s3://backups/production --to s3://new-backups/production --force
   bilberry store promote --store s3://backups/production --abort`,
 		Args: checkArgumentCount,
@@ -58,7 +58,7 @@ repeat it, or run it with --abort.
 	command.Flags().DurationVar(&flags.stopTimeout, "stop-timeout", defaultStopTimeout, "how long the nodes have to seal their streams")
 	setFlagCompletions(command, "stop-timeout")
 	addStoreFlag(command)
-	addTargetFlags(command)
+	targetFlag.addFlags(command)
 	return command
 }
 
@@ -83,7 +83,7 @@ func (f promoteFlags) runPromotion(command *cobra.Command) error {
 		return printResult(command, report, "%s is active.\n", source.URL)
 	}
 	target := storemove.Bucket{URL: command.Flag("to").Value.String()}
-	if target.Store, err = openTargetStore(command); err != nil {
+	if target.Store, err = targetFlag.openStore(command); err != nil {
 		return err
 	}
 	ctx, stopProgressBar := startProgressBar(command)

@@ -97,13 +97,14 @@ func (f *fixture) requireSuccess(_ any, err error) {
 	require.NoError(f.t, err)
 }
 
-// newCommand returns a command that has the credentials of store, and those of the target for --to.
+// newCommand returns a command that has the credentials of store, and those of the target for --to and --from.
 func (f *fixture) newCommand(store devcluster.StoreInfo, arguments ...string) *exec.Cmd {
 	command := exec.CommandContext(f.t.Context(), clustertest.BuildBinary(f.t), append(arguments, "--store", store.URL, "--json")...)
 	command.Dir = f.t.TempDir()
 	command.Env = slices.Concat(os.Environ(), store.ListEnvironment(), []string{
 		"AWS_EC2_METADATA_DISABLED=true",
 		"BILBERRY_TO_ACCESS_KEY_ID=" + f.target.AccessKeyID, "BILBERRY_TO_SECRET_ACCESS_KEY=" + f.target.SecretAccessKey,
+		"BILBERRY_FROM_ACCESS_KEY_ID=" + f.target.AccessKeyID, "BILBERRY_FROM_SECRET_ACCESS_KEY=" + f.target.SecretAccessKey,
 	})
 	return command
 }
