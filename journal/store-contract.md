@@ -17,6 +17,19 @@ Only a refusal with a checksum error code counts. Any other outcome selects read
 
 A restarting node publishes its log while the probe runs, and at first trusted the echo meanwhile. With the probe delayed by 1.5 s and one flipped bit, a tester got a successful `sync` and a failed restore again. A node now reads uploads back until its probe has passed, which costs one GET for each upload in that period. Waiting for the probe would have delayed every restart.
 
+### A report without a test
+
+A later report said that one `sync` had confirmed a txid whose snapshot was corrupt. Each way to that result was tried:
+
+| Way | Result |
+|-|-|
+| A node behind a proxy that echoes blindly and flips a bit of a snapshot | Read back and replaced. With the probe's result ignored, the same test gives the reported symptom. |
+| The small probe passes, but a large body is not validated | Not on the tested stores. With a wrong checksum and six sizes from 30 B to 20 MiB, MinIO refused and stored none. SeaweedFS 4.18 accepted all and echoed none, so it is read back. |
+| A writer that never probes | **Confirmed a corrupted upload.** A client trusted the echo unless its caller said otherwise, and `cluster retire`, `store add-url` and the source of `store promote` did not. They write only the cluster record. A client now reads back until its own probe has passed. |
+| A promotion ends between a corrupted upload and its read-back, and is repeated | **Moved the cluster onto a corrupt snapshot** ([p41](bugs/p41-promotion-trusts-an-unconfirmed-upload.md)). |
+| A create-only upload is corrupted, and its read-back reports a failed condition | No caller takes that for its own content. Packs, registers and the mirror read and replace it. A marker counts by its existence. |
+| The object changes after a valid confirmation, or the store validates the probe but not that key | `sync` succeeds, as it must without reading every snapshot. The two are the same to a node, and the audit's business. |
+
 ## A 200 that is no listing (c3)
 
 The SDK decodes an empty body or an HTML page as a listing without keys. S3 always sends `IsTruncated`, so a response without it is retried like a damaged body, and ends as `unavailable`. MinIO and SeaweedFS send it.

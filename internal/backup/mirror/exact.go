@@ -46,12 +46,26 @@ func CopyExact(ctx context.Context, source, target objectstore.Store) (CopyRepor
 	if exact.existing, err = waitForTarget(); err != nil {
 		return CopyReport{}, fmt.Errorf("target: %w", err)
 	}
+	if exact.isConfirmed, err = findConfirmedObjects(ctx, target); err != nil {
+		return CopyReport{}, fmt.Errorf("target: %w", err)
+	}
 	for _, phase := range layout.CopyPhases {
 		if err := exact.copyPhase(ctx, phase); err != nil {
 			return exact.getReport(), err
 		}
 	}
 	return exact.getReport(), exact.deleteMirroredStreams(ctx)
+}
+
+// findConfirmedObjects tells which data objects of target are intact if they have their source's size. A store that
+// does not validate checksums may hold a corrupted upload whose writer ended before it read that back.
+// There, only a reference proves the confirmation.
+func findConfirmedObjects(ctx context.Context, target objectstore.Store) (func(key string) bool, error) {
+	if isValidated, err := target.CheckChecksums(ctx); err != nil || isValidated {
+		return func(string) bool { return true }, err
+	}
+	referenced, err := takeInventory(ctx, target, nil)
+	return func(key string) bool { return referenced.objects[key].Checksum != chain.Checksum{} }, err
 }
 
 // deleteMirroredStreams keeps them all if the source has lost a tenant, whose mirrored manifest stays.
@@ -72,7 +86,8 @@ type exactCopy struct {
 	*copier
 	*inventory
 	// existing is the listing of the target.
-	existing map[string]objectstore.ObjectInfo
+	existing    map[string]objectstore.ObjectInfo
+	isConfirmed func(key string) bool
 }
 
 func (c exactCopy) copyPhase(ctx context.Context, phase layout.CopyOrder) error {
@@ -102,7 +117,7 @@ func (c exactCopy) copyKey(ctx context.Context, key string) error {
 		return c.copyManifest(ctx, current)
 	}
 	isData := kind.CopyOrder == layout.CopyData
-	if isInTarget && isData && (!isInSource || existing.Size == ref.Size) {
+	if isInTarget && isData && (!isInSource || existing.Size == ref.Size && c.isConfirmed(key)) {
 		return nil
 	}
 	object, err := objectstore.GetValidated(ctx, c.source, key, func(data []byte) error { return checkContent(ref, kind, data) })

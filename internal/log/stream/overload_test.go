@@ -90,7 +90,8 @@ func runWriterFleet(t *testing.T, writerCount int, commitInterval time.Duration,
 	for index := range writerCount {
 		id, tenant := chain.StreamID{Node: fmt.Sprintf("node-%d", index), Number: 1}, chain.NewTenantID()
 		store, err := objectstore.Open(running, emulator.FormatStoreURL("bucket", server.Endpoint()), objectstore.Options{
-			AccessKeyID: "any", SecretAccessKey: "any", Transport: queuedTransport{&fleet.queue, server.NewTransport(id.Node)},
+			SkipChecksumCheck: true,
+			AccessKeyID:       "any", SecretAccessKey: "any", Transport: queuedTransport{&fleet.queue, server.NewTransport(id.Node)},
 		})
 		require.NoError(t, err)
 		writer, err := stream.OpenEpoch(running, store, id, 1, replicas)

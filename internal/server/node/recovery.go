@@ -28,7 +28,6 @@ const startupRetryInterval = 250 * time.Millisecond
 func (n *node) runIncarnations(ctx context.Context) error {
 	n.clock.ContinueConfirmedTime(n.binding.saved.ConfirmedTime)
 	group, ctx := errgroup.WithContext(ctx)
-	n.store.RequireChecksumCheck()
 	storePassed := make(chan struct{})
 	group.Go(func() error {
 		err := n.probeStore(ctx)

@@ -15,13 +15,6 @@ import (
 // checksumRefusalCodes are the errors with which stores refuse a body that does not match its checksum.
 var checksumRefusalCodes = []string{"BadDigest", "InvalidDigest", "XAmzContentChecksumMismatch"}
 
-// RequireChecksumCheck makes Put read its object back until CheckChecksums has passed. It is for a writer that does not wait for that.
-func (c *Client) RequireChecksumCheck() {
-	for _, target := range c.endpoints {
-		target.ignoresChecksums.Store(true)
-	}
-}
-
 // CheckChecksums implements Store.
 func (c *Client) CheckChecksums(ctx context.Context) (isValidated bool, _ error) {
 	isValidated = true
@@ -30,7 +23,7 @@ func (c *Client) CheckChecksums(ctx context.Context) (isValidated bool, _ error)
 		if err != nil {
 			return false, fmt.Errorf("check the object store: %w", err)
 		}
-		target.ignoresChecksums.Store(!isRefused)
+		target.validatesChecksums.Store(isRefused)
 		isValidated = isValidated && isRefused
 	}
 	return isValidated, nil
@@ -62,5 +55,5 @@ func (c *Client) sendWrongChecksum(ctx context.Context, target *endpoint) (isRef
 
 // confirmsUpload reports whether echo, the checksum in a response of e, proves that e holds a body with checksum.
 func (e *endpoint) confirmsUpload(echo *string, checksum string) bool {
-	return aws.ToString(echo) == checksum && !e.ignoresChecksums.Load()
+	return aws.ToString(echo) == checksum && e.validatesChecksums.Load()
 }

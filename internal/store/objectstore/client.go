@@ -50,6 +50,8 @@ type Options struct {
 	// ProgressTimeout is how long a call may make no progress before it returns
 	// failure.Unavailable. The default is 15 s.
 	ProgressTimeout time.Duration
+	// SkipChecksumCheck trusts an echoed checksum before CheckChecksums. It is for tests that run their own store.
+	SkipChecksumCheck bool
 	// Transport, if not nil, carries the requests to the store in place of the network.
 	Transport http.RoundTripper
 	// OnServerTime, if not nil, receives the Date header of each response, which has a resolution
@@ -127,6 +129,7 @@ func Open(ctx context.Context, storeURL string, options Options) (*Client, error
 			api: api, counters: client.counters, retryBudget: &client.retryBudget, rangeReads: newRangeReadLimit(len(location.Endpoints)),
 			progressTimeout: cmp.Or(options.ProgressTimeout, defaultProgressTimeout),
 		})
+		client.endpoints[index].validatesChecksums.Store(options.SkipChecksumCheck)
 	}
 	return client, nil
 }

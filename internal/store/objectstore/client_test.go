@@ -71,6 +71,7 @@ func openMockStore(t *testing.T, options objectstore.Options, handler http.Handl
 	server := httptest.NewServer(handler)
 	t.Cleanup(server.Close)
 	options.AccessKeyID, options.SecretAccessKey = "id", "secret"
+	options.SkipChecksumCheck = true
 	client, err := objectstore.Open(t.Context(), "s3://bucket?endpoint="+server.URL, options)
 	require.NoError(t, err)
 	return client

@@ -1,7 +1,6 @@
 package objectstore_test
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -20,38 +19,35 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/tools/emulator"
+	"bilberry.dev/bilberry/internal/tools/emulator/emulatortest"
 )
 
+// openUncheckedClient returns a client of the bucket behind transport, as a command opens one.
+func openUncheckedClient(t *testing.T, server *emulator.InProcessServer, transport http.RoundTripper) *objectstore.Client {
+	client, err := objectstore.Open(t.Context(), emulator.FormatStoreURL(emulatortest.InProcessBucketAndPrefix, server.Endpoint()),
+		objectstore.Options{AccessKeyID: "key", SecretAccessKey: "secret", Transport: transport})
+	require.NoError(t, err)
+	return client
+}
+
 func TestUploadIsReadBackIfTheStoreEchoesChecksumsWithoutValidation(t *testing.T) {
-	const checksumHeader, key = "X-Amz-Checksum-Crc32c", "uploaded"
-	synctest.Test(t, func(t *testing.T) {
-		var hasFlippedBit atomic.Bool
-		client, direct := openProxiedBucket(t, nil, func(base http.RoundTripper, request *http.Request) (*http.Response, error) {
-			if request.Method != http.MethodPut {
-				return base.RoundTrip(request)
+	for _, isProbed := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			const key = "uploaded"
+			server := emulatortest.StartInProcess(t, emulator.InProcessOptions{})
+			direct := emulatortest.OpenInProcessClient(t, server, objectstore.Options{})
+			proxy := &emulatortest.EchoingProxy{Base: server.NewTransport(""), CorruptedKeyPart: key}
+			client := openUncheckedClient(t, server, proxy)
+			if isProbed {
+				require.NoError(t, objectstore.CheckRequirements(t.Context(), client))
+				require.Empty(t, listKeys(t, direct, "probes/", ""))
 			}
-			body, _ := io.ReadAll(request.Body)
-			if strings.HasSuffix(request.URL.Path, key) && !hasFlippedBit.Swap(true) {
-				body[0] ^= 1
-			}
-			forwarded := request.Clone(request.Context())
-			forwarded.Body = io.NopCloser(bytes.NewReader(body))
-			forwarded.Header.Del(checksumHeader)
-			response, err := base.RoundTrip(forwarded)
-			if err == nil {
-				response.Header.Set(checksumHeader, request.Header.Get(checksumHeader))
-			}
-			return response, err
+			data := generateBytes(1000)
+			putObject(t, client, key, data)
+			require.True(t, proxy.HasCorrupted.Load())
+			requireContent(t, direct, key, data)
 		})
-		require.NoError(t, objectstore.CheckRequirements(t.Context(), client))
-		require.Empty(t, listKeys(t, direct, "probes/", ""))
-		data := generateBytes(1000)
-		putObject(t, client, key, data)
-		stored, err := direct.Get(t.Context(), key)
-		require.NoError(t, err)
-		require.True(t, hasFlippedBit.Load())
-		require.True(t, bytes.Equal(data, stored.Data), "the confirmed object differs from the upload")
-	})
+	}
 }
 
 func TestUploadIsNotReadBackIfTheStoreValidatesChecksums(t *testing.T) {
@@ -64,9 +60,9 @@ func TestUploadIsNotReadBackIfTheStoreValidatesChecksums(t *testing.T) {
 	require.Empty(t, listKeys(t, client, "probes/", ""))
 }
 
-func TestUploadIsReadBackUntilARequiredChecksumCheckHasPassed(t *testing.T) {
-	_, client := startEmulator(t)
-	client.RequireChecksumCheck()
+func TestUploadIsReadBackUntilTheChecksumCheckHasPassed(t *testing.T) {
+	server := emulatortest.StartInProcess(t, emulator.InProcessOptions{})
+	client := openUncheckedClient(t, server, server.NewTransport(""))
 	putObject(t, client, "before", []byte("content"))
 	require.EqualValues(t, 1, client.Stats().ReadBacks)
 	_, err := client.CheckChecksums(t.Context())

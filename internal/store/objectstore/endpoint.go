@@ -47,8 +47,8 @@ type endpoint struct {
 	progressTimeout time.Duration
 	windows         [classCount]callWindow
 	rangeReads      *semaphore.Weighted
-	// ignoresChecksums is set if the server has not refused a wrong checksum, so that its echo of one proves nothing.
-	ignoresChecksums atomic.Bool
+	// validatesChecksums is set once the server has refused a wrong checksum. Until then its echo of one proves nothing.
+	validatesChecksums atomic.Bool
 
 	mutex         sync.Mutex
 	classes       [classCount]classState

@@ -73,8 +73,8 @@ type Store interface {
 	List(ctx context.Context, prefix, startAfter string) iter.Seq2[ObjectInfo, error]
 	// Delete removes any number of keys. An absent key is not an error.
 	Delete(ctx context.Context, keys ...string) error
-	// CheckChecksums reports whether the store refuses an upload with a wrong checksum. If it does not,
-	// every later Put reads its object back. A writer calls it at its start, through CheckRequirements.
+	// CheckChecksums reports whether the store refuses an upload with a wrong checksum.
+	// Until it has reported that, every Put reads its object back.
 	CheckChecksums(ctx context.Context) (isValidated bool, err error)
 	// BucketKey returns key relative to the bucket, the form that users see.
 	BucketKey(key string) string

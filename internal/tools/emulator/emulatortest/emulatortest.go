@@ -32,9 +32,10 @@ func Start(t testing.TB, profile string, shardCount int) *Store {
 	return &Store{URL: emulator.FormatStoreURL("bucket/prefix", endpoints...), Control: &emulator.Client{Endpoints: endpoints}}
 }
 
-// OpenClient returns a client of the store. It sets the credentials in options.
+// OpenClient returns a client of the store. It sets the credentials and SkipChecksumCheck in options.
 func (s *Store) OpenClient(t testing.TB, options objectstore.Options) *objectstore.Client {
 	t.Helper()
+	options.SkipChecksumCheck = true
 	options.AccessKeyID, options.SecretAccessKey = Credentials.AccessKeyID, Credentials.SecretAccessKey
 	client, err := objectstore.Open(t.Context(), s.URL, options)
 	require.NoError(t, err)

@@ -1,0 +1,27 @@
+package node
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/tools/emulator/emulatortest"
+)
+
+func TestSyncConfirmsNoSnapshotThatWasCorruptedOnItsWayIn(t *testing.T) {
+	network := newTestNetwork(t)
+	node := network.newNode("node", "host", network.newStore(), 0)
+	proxy := &emulatortest.EchoingProxy{Base: node.store.NewTransport(""), CorruptedKeyPart: "/snapshots/"}
+	node.beforeRequest = func(*http.Request) { node.transport.Store(new(http.RoundTripper(proxy))) }
+	startNodes(node)
+	node.createShop()
+	require.True(t, proxy.HasCorrupted.Swap(false))
+	node.requireNoLoss()
+
+	_, err := node.admin.SnapshotTenant(t.Context(), "shop")
+	require.NoError(t, err)
+	require.True(t, proxy.HasCorrupted.Load())
+	node.insertRow()
+	node.requireNoLoss()
+}
