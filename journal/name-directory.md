@@ -52,7 +52,7 @@ On 4 nodes most replicas are the caller itself, and probes are shared. A route m
 - An idle node makes one gossip call in 10 s, or two while a registered node has never been met.
 - A creation waits up to 1 s for replicas that have just fallen silent, if two of its three have.
 - After a known loss, each node calls every other once in 30 s, for as long as names are looked up.
-- A name that has lost all three objects, while no node knows of a loss, is unprotected until its entry arrives. After a cold start of 6 processes, 2 of 4 such names were taken at the moment of readiness, and none of 24 from 0.1 s on. The same holds for a creation that replied without two replicas, until its retry succeeds. Refusing instead would stop creations when two nodes are down.
+- A name that has lost all three objects, while no node knows of a loss, is unprotected until its entry arrives. That concerns a creation that replied without two replicas, until its retry succeeds. Refusing instead would stop creations when two nodes are down.
 - The router lost 244 lines and gained 143. The directory has about 1,030, and its adapters about 130.
 
 ## Independent test
@@ -64,6 +64,20 @@ Real processes (1, 2, 3, 7 and 18 nodes, three zones) with a model of each name.
 - As in 0.4, and unchanged: in a store outage `id:` addresses give `unavailable` after 15 s, and the first request on a route to a deleted tenant takes up to 7 s to reach its successor.
 
 These fixes added about 190 lines and removed about 15.
+
+## The first moment of a cold start
+
+The directory was empty until the owners had loaded, and a name check took that for a free name. With the names deleted, 6 processes gave away 2 of 4 names at the moment of readiness. The window looked like 0.1 s, but lasted as long as an owner's load: `TestLostNamesStayTakenFromTheFirstMomentOfAColdStart` failed in all four of its cases. It is no case of A5, since the manifests and the stream index still hold the name.
+
+Gossip now carries one bit for each node: its tenants have been registered since the cluster's cold start. The node sets it after its load, or another node after reading its index and manifests. A name check waits until every node that is not absent has the bit. It gives a node that answers 3 s, and reads the others at once, in random order so that the waiting nodes share the reads. A restart or a lost zone keeps the bits, so it costs nothing then. If no replica of the name is 5 s old, an owner may not know it yet, and the check uses a collection.
+
+| Option | Why not |
+|-|-|
+| Ask every node during a process's first seconds | A time proves nothing about a slow load, and each creator would read the manifests of every loading node. |
+| Every replica collects from every node once | 160,000 calls at each cold start of 400 nodes, also without tenants. |
+| Only the predecessor in the ring reads for a silent node | It may itself answer and never start. The bit would then never be set. |
+
+A check that has waited 10 s gives `unavailable`, and the reads go on. If the store refuses them, the objects of the name decide, as before.
 
 ## 400 processes
 

@@ -42,6 +42,10 @@ func (f directoryFleet) MayServeTenants(ctx context.Context, node string) bool {
 	return f.membership.mayServeTenants(ctx, node)
 }
 
+func (f directoryFleet) RegisterIndexedTenants(ctx context.Context, node string) {
+	f.membership.startRegistration(ctx, node)
+}
+
 // getContactRecord is GetRecord, but reads no record for a node whose address gossip has supplied.
 // The result then has only that address. The node's answer to a probe has its whole record.
 func (m *Membership) getContactRecord(ctx context.Context, node string) (Record, error) {

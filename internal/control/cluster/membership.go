@@ -52,6 +52,8 @@ type Membership struct {
 	isRegistered                  bool // guarded by registerMutex
 	watchProbes                   singleflight.Group
 	claimers                      claimerTable
+	// keptNodes holds each node for which startRegistration has started keepRegistered.
+	keptNodes sync.Map
 	// hasEndedRemoval is set from a registration that replaces a removed record until the next Join.
 	hasEndedRemoval atomic.Bool
 	// statusFunc is the argument of HandleProbes.

@@ -32,11 +32,16 @@ const (
 // FindLiveTenant is FindOwnerDuringRebuild, for a name that is free in the store. If no loss is known, it still
 // consults the directory and the cached route, but no silent node makes it fail.
 func (r *Router) FindLiveTenant(ctx context.Context, name string) (_ Location, found bool, _ error) {
-	waitForEntries := parallel.Start(func() ([]directory.Entry, error) { return r.membership.Directory.Find(ctx, name), nil })
+	waitForEntries := parallel.Start(func() ([]directory.Entry, error) {
+		return r.membership.Directory.FindAfterRegistrations(ctx, name)
+	})
 	if location, found, err := r.FindOwnerDuringRebuild(ctx, name); found || err != nil {
 		return location, found, err
 	}
-	entries, _ := waitForEntries()
+	entries, err := waitForEntries()
+	if err != nil {
+		return Location{}, false, err
+	}
 	var candidates []Location
 	served, isServed, undecidedNodes := r.askOwners(ctx, r.listPossibleOwners(entries), name, nameCheckTimeout)
 	if isServed {

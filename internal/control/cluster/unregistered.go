@@ -9,6 +9,8 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/progress"
 	"bilberry.dev/bilberry/internal/control/directory"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/log/stream"
@@ -28,16 +30,26 @@ func (m *Membership) registerSuccessors(ctx context.Context) {
 		if ctx.Err() != nil || err == nil && status.Ready {
 			return
 		}
-		// A node that answers has one interval in which to load and register its tenants itself.
-		go m.keepRegistered(ctx, node, err != nil && m.registerIndexedTenants(ctx, node))
 		if err == nil {
+			// A node that answers has one interval in which to load and register its tenants itself.
+			go m.keepRegistered(ctx, node, false)
 			return
 		}
+		m.startRegistration(ctx, node)
+	}
+}
+
+// startRegistration returns after the first attempt to register the tenants of node.
+func (m *Membership) startRegistration(ctx context.Context, node string) {
+	isRegistered := m.registerIndexedTenants(ctx, node)
+	if _, isKept := m.keptNodes.LoadOrStore(node, struct{}{}); !isKept && node != m.nodeID {
+		go m.keepRegistered(ctx, node, isRegistered)
 	}
 }
 
 // keepRegistered registers the tenants of node until it serves or has failed over.
 func (m *Membership) keepRegistered(ctx context.Context, node string, isRegistered bool) {
+	defer m.keptNodes.Delete(node)
 	defer m.Directory.ReleaseOwner(node)
 	for contextutil.Sleep(ctx, successorPollInterval) {
 		if status, err := m.Probe(ctx, node, probeTimeout); err == nil && status.Ready || !m.mayServeTenants(ctx, node) {
@@ -49,7 +61,12 @@ func (m *Membership) keepRegistered(ctx context.Context, node string, isRegister
 
 // registerIndexedTenants reports whether it has read every manifest.
 func (m *Membership) registerIndexedTenants(ctx context.Context, node string) bool {
-	manifests, err := m.readIndexedManifests(ctx, node, func(chain.TenantID) bool { return false })
+	readCtx, cancel := progress.WithStallTimeout(ctx, indexedNameTimeout)
+	defer cancel()
+	manifests, err := m.readIndexedManifests(readCtx, node, func(chain.TenantID) bool { return false })
+	if stream.IsIndexLost(err) || failure.CodeOf(err) == failure.NotFound {
+		err = nil // The node has no stream yet, or it reports that loss when it starts.
+	}
 	for _, current := range manifests {
 		if holdsName(current) && current.Owner.Stream.Node == node {
 			m.Directory.RegisterForOwner(directory.Entry{
@@ -59,8 +76,10 @@ func (m *Membership) registerIndexedTenants(ctx context.Context, node string) bo
 	}
 	if err != nil {
 		slog.Debug("the tenant names of a node that does not serve are unreadable", "unreachable_node", node, "error", err)
+		return false
 	}
-	return err == nil
+	m.Directory.MarkRegistered(ctx, node)
+	return true
 }
 
 // readIndexedManifests reads the manifests of the tenants that the newest stream of node has published,

@@ -11,8 +11,10 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/singleflight"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
@@ -66,6 +68,8 @@ type Fleet interface {
 	GetAddress(ctx context.Context, node string) (peer.Address, error)
 	// MayServeTenants is false only if node is known to own no tenant.
 	MayServeTenants(ctx context.Context, node string) bool
+	// RegisterIndexedTenants registers the tenants that the store lists for node, and calls MarkRegistered if it read all.
+	RegisterIndexedTenants(ctx context.Context, node string)
 }
 
 // Directory is one node's part of the directory: the entries of its shards, and the registrations of its tenants.
@@ -77,10 +81,11 @@ type Directory struct {
 	listLoading func() ([]Entry, error)
 
 	// view is replaced under mutex.
-	view       atomic.Pointer[view]
-	viewChange contextutil.Signal
-	table      table
-	collector  collector
+	view        atomic.Pointer[view]
+	viewChange  contextutil.Signal
+	table       table
+	collector   collector
+	completions singleflight.Group
 	// failedAt maps a node to the time.Time of its last failed call, until it answers one.
 	failedAt sync.Map
 
@@ -88,6 +93,7 @@ type Directory struct {
 	// self has no Generation, and lifetime is nil, until Run.
 	self          member
 	lifetime      context.Context
+	startedAt     time.Time
 	registrations map[chain.TenantID]Entry
 	lastVersion   int64
 	outboxes      map[string]*outbox

@@ -177,6 +177,10 @@ func (n *testNode) MayServeTenants(_ context.Context, name string) (mayServe boo
 	return mayServe
 }
 
+func (n *testNode) RegisterIndexedTenants(ctx context.Context, node string) {
+	n.MarkRegistered(ctx, node)
+}
+
 func newEntry(name string) Entry {
 	return Entry{Tenant: NewTenantID(name), Name: name, State: Named, OwnershipEpoch: 1}
 }

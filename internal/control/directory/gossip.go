@@ -34,7 +34,7 @@ type gossipRequest struct {
 // Run announces this node, and exchanges members with the others until ctx ends. The node must be registered.
 func (d *Directory) Run(ctx context.Context) {
 	d.mutex.Lock()
-	d.lifetime = ctx
+	d.lifetime, d.startedAt = ctx, time.Now()
 	d.self.Generation = time.Now().UnixNano()
 	d.mergeLocked([]member{d.self})
 	d.mutex.Unlock()
@@ -60,31 +60,34 @@ func (d *Directory) Run(ctx context.Context) {
 
 // startExchanges chooses count nodes of the fleet at random, and one that gossip has not shown yet, so that groups merge.
 func (d *Directory) startExchanges(ctx context.Context, count int) {
+	d.markSelfIfLoaded()
 	addresses := slices.DeleteFunc(d.fleet.ListNodes(), func(address peer.Address) bool { return address.URL == "" })
 	rand.Shuffle(len(addresses), func(a, b int) { addresses[a], addresses[b] = addresses[b], addresses[a] })
 	members := d.view.Load().members
-	unmetIndex := slices.IndexFunc(addresses, func(address peer.Address) bool { return members[address.Node] == member{} })
+	unmetIndex := slices.IndexFunc(addresses, func(address peer.Address) bool {
+		return members[address.Node].Generation == 0 && !members[address.Node].IsAbsent
+	})
 	for index, address := range addresses {
 		if index < count || index == unmetIndex {
-			go d.exchangeMembers(ctx, address)
+			go d.exchangeMembersWithin(ctx, address, callTimeout)
 		}
 	}
 }
 
-// exchangeMembers makes one small call if both nodes have the same members. A later round repeats a failed exchange.
-func (d *Directory) exchangeMembers(ctx context.Context, address peer.Address) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+// exchangeMembersWithin makes one small call if both nodes have the same members. It reports whether address answered.
+func (d *Directory) exchangeMembersWithin(ctx context.Context, address peer.Address, timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	current := d.view.Load()
 	received, err := gossipMethod.Call(ctx, d.client, address, gossipRequest{current.digest, []member{current.members[d.node]}})
 	if err != nil || len(received) == 0 {
-		return
+		return err == nil
 	}
 	d.merge(received)
 	current = d.view.Load()
 	newer := maps.Clone(current.members)
 	for _, remote := range received {
-		if !newer[remote.Node].supersedes(remote) {
+		if remote.combine(newer[remote.Node]) == remote {
 			delete(newer, remote.Node)
 		}
 	}
@@ -92,6 +95,7 @@ func (d *Directory) exchangeMembers(ctx context.Context, address peer.Address) {
 		received, _ = gossipMethod.Call(ctx, d.client, address, gossipRequest{current.digest, slices.Collect(maps.Values(newer))})
 		d.merge(received)
 	}
+	return true
 }
 
 func (d *Directory) answerGossip(_ context.Context, request gossipRequest) ([]member, error) {
@@ -99,6 +103,7 @@ func (d *Directory) answerGossip(_ context.Context, request gossipRequest) ([]me
 		return nil, failure.Errorf(failure.Unavailable, "node %s has not joined the cluster", d.node)
 	}
 	d.merge(request.Members)
+	d.markSelfIfLoaded()
 	if current := d.view.Load(); current.digest != request.Digest {
 		return slices.Collect(maps.Values(current.members)), nil
 	}
@@ -121,8 +126,8 @@ func (d *Directory) IsAbsent(node string) bool { return d.view.Load().members[no
 
 // FindAddress returns the address that node has announced, unless it is absent.
 func (d *Directory) FindAddress(node string) (_ peer.Address, found bool) {
-	known, found := d.view.Load().members[node]
-	return known.Address, found && !known.IsAbsent
+	known := d.view.Load().members[node]
+	return known.Address, known.isPresent()
 }
 
 func (d *Directory) merge(received []member) {
@@ -138,16 +143,19 @@ func (d *Directory) merge(received []member) {
 // mergeLocked returns the other nodes that have a new generation and are not absent.
 func (d *Directory) mergeLocked(received []member) (started []peer.Address) {
 	previous, changed := d.view.Load(), map[string]member{}
-	for _, current := range received {
-		if !current.supersedes(previous.members[current.Node]) {
+	for _, remote := range received {
+		known := previous.members[remote.Node]
+		current := known.combine(remote)
+		if current == known {
 			continue
 		}
-		if current.Node == d.node && current != d.self {
+		if current.Node == d.node && current.getProcess() != d.self {
 			// This node counts as absent, or an earlier process had a later clock.
 			d.self.Generation = current.Generation + 1
-			current = d.self
+			current = current.combine(d.self)
 		}
-		if changed[current.Node] = current; current.Node != d.node && !current.IsAbsent {
+		changed[current.Node] = current
+		if current.Node != d.node && current.isPresent() && current.Generation != known.Generation {
 			started = append(started, current.Address)
 		}
 	}

@@ -32,31 +32,45 @@ type lookupResponse struct {
 	// MayBeIncomplete is set while owners may be registering again, or if a collection lacks MissingNode.
 	MayBeIncomplete bool   `json:"incomplete,omitempty"`
 	MissingNode     string `json:"missing_node,omitempty"`
+	// Age is how long the replica has run, or zero if it has not answered.
+	Age time.Duration `json:"age,omitempty"`
+}
+
+// lookupResult combines the responses of several replicas.
+type lookupResult struct {
+	entries []Entry
+	// missingNode is set if too few responses were complete. It is a replica, or a node that one lacks.
+	missingNode string
+	// A replica is new for settleDuration after its start, and established afterwards.
+	hasNewReplica, hasEstablishedReplica bool
+}
+
+func (r lookupResult) finish(missingNode string) lookupResult {
+	r.entries, r.missingNode = sortEntries(r.entries), missingNode
+	return r
 }
 
 // FindFirst returns the entries of key that one replica has, most recent first. It normally makes one call.
 func (d *Directory) FindFirst(ctx context.Context, key string) []Entry {
-	entries, _ := d.askReplicas(ctx, lookupRequest{Key: key}, 1, lookupTimeout)
-	return entries
+	return d.askReplicas(ctx, lookupRequest{Key: key}, 1, lookupTimeout).entries
 }
 
 // Find returns the entries of key that a quorum of its replicas has, or that the reachable ones have.
 func (d *Directory) Find(ctx context.Context, key string) []Entry {
-	entries, _ := d.askReplicas(ctx, lookupRequest{Key: key}, quorumSize, lookupTimeout)
-	return entries
+	return d.askReplicas(ctx, lookupRequest{Key: key}, quorumSize, lookupTimeout).entries
 }
 
 // FindAll is Find with proof: if missingNode is empty, no node serves or loads a tenant of key that entries lack.
 // The proof costs each replica a call to every node, once in collectionLifetime.
 func (d *Directory) FindAll(ctx context.Context, key string) (entries []Entry, missingNode string) {
-	return d.askReplicas(ctx, lookupRequest{Key: key, MustCollect: true}, quorumSize, callTimeout+lookupTimeout)
+	result := d.askReplicas(ctx, lookupRequest{Key: key, MustCollect: true}, quorumSize, callTimeout+lookupTimeout)
+	return result.entries, result.missingNode
 }
 
 // askReplicas waits for answerCount complete answers, or for any entry if answerCount is 1.
-// Without them, missingNode is a replica or a node that one lacks.
 func (d *Directory) askReplicas(
 	ctx context.Context, request lookupRequest, answerCount int, timeout time.Duration,
-) (entries []Entry, missingNode string) {
+) (result lookupResult) {
 	type answer struct {
 		lookupResponse
 		replica string
@@ -78,28 +92,30 @@ func (d *Directory) askReplicas(
 			askNextReplica()
 		}
 		if len(pending) == 0 {
-			return sortEntries(entries), missingNode
+			return result.finish(result.missingNode)
 		}
 		select {
 		case received := <-answers:
 			pending = slices.DeleteFunc(pending, func(node string) bool { return node == received.replica })
-			entries = append(entries, received.Entries...)
-			if !received.MayBeIncomplete || acceptsFirstMatch && len(entries) > 0 {
+			result.entries = append(result.entries, received.Entries...)
+			result.hasNewReplica = result.hasNewReplica || received.Age > 0 && received.Age < settleDuration
+			result.hasEstablishedReplica = result.hasEstablishedReplica || received.Age >= settleDuration
+			if !received.MayBeIncomplete || acceptsFirstMatch && len(result.entries) > 0 {
 				answerCount--
-			} else if missingNode == "" || received.MissingNode != "" {
-				missingNode = cmp.Or(received.MissingNode, received.replica)
+			} else if result.missingNode == "" || received.MissingNode != "" {
+				result.missingNode = cmp.Or(received.MissingNode, received.replica)
 			}
 		case <-hedge.C:
 			if len(unasked) > 0 {
 				askNextReplica()
 			} else if !request.MustCollect && !slices.ContainsFunc(pending, d.isResponsive) {
-				return sortEntries(entries), pending[0]
+				return result.finish(pending[0])
 			}
 		case <-ctx.Done():
-			return sortEntries(entries), pending[0]
+			return result.finish(pending[0])
 		}
 	}
-	return sortEntries(entries), ""
+	return result.finish("")
 }
 
 // rankReplicas returns the replicas of key: this node first, and those with a recent failure last.
@@ -165,5 +181,15 @@ func (d *Directory) answerLookup(ctx context.Context, request lookupRequest) (re
 		response.MayBeIncomplete = time.Since(current.createdAt) < settleDuration || !current.isReplica(d.node, getKeyShard(request.Key))
 	}
 	response.Entries = append(response.Entries, d.table.findEntries(request.Key)...)
+	response.Age = d.getAge()
 	return response, err
+}
+
+func (d *Directory) getAge() time.Duration {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.startedAt.IsZero() {
+		return 0
+	}
+	return max(1, time.Since(d.startedAt))
 }

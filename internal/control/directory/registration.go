@@ -117,7 +117,7 @@ func (d *Directory) checkQuorumsLocked(entry Entry) (isRegistered, isPossible bo
 func (d *Directory) registerAgainLocked(previous *view) {
 	current := d.view.Load()
 	for node, box := range d.outboxes {
-		if current.members[node] != box.target {
+		if current.members[node].getProcess() != box.target {
 			delete(d.outboxes, node)
 		}
 	}

@@ -25,11 +25,28 @@ type member struct {
 	Generation int64 `json:"generation"`
 	// IsAbsent is set by another node once the node has failed over or is removed.
 	IsAbsent bool `json:"absent,omitempty"`
+	// IsRegistered is set by any node once the node's tenants have been registered. Later generations keep it.
+	IsRegistered bool `json:"registered,omitempty"`
 }
 
-func (m member) supersedes(other member) bool {
-	return m.Generation > other.Generation || m.Generation == other.Generation && m.IsAbsent && !other.IsAbsent
+// getProcess returns the fields of m that decide whether it is a replica.
+func (m member) getProcess() member {
+	m.IsRegistered = false
+	return m
 }
+
+// combine returns what m and other, two states of one node, show together.
+func (m member) combine(other member) member {
+	isRegistered := m.IsRegistered || other.IsRegistered
+	isNewer := other.Generation > m.Generation || other.Generation == m.Generation && other.IsAbsent && !m.IsAbsent
+	if isNewer || m.Node == "" {
+		m = other
+	}
+	m.IsRegistered = isRegistered
+	return m
+}
+
+func (m member) isPresent() bool { return m.URL != "" && !m.IsAbsent }
 
 // view is an immutable set of members, and the replicas that follow from it.
 type view struct {
@@ -49,9 +66,9 @@ type hashedMember struct {
 func newView(members map[string]member) *view {
 	created := &view{members: members, createdAt: time.Now()}
 	for _, current := range members {
-		created.digest += xxh3.HashString(fmt.Sprint(current.Node, " ", current.Generation, current.IsAbsent))
-		if !current.IsAbsent {
-			created.present = append(created.present, hashedMember{current, xxh3.HashString(current.Node)})
+		created.digest += xxh3.HashString(fmt.Sprint(current.Node, " ", current.Generation, current.IsAbsent, current.IsRegistered))
+		if current.isPresent() {
+			created.present = append(created.present, hashedMember{current.getProcess(), xxh3.HashString(current.Node)})
 		}
 	}
 	return created
@@ -107,6 +124,11 @@ func (v *view) listTargets(entry Entry) (targets []member) {
 		}
 	}
 	return targets
+}
+
+// isRegistered is also true of an absent node, whose tenants have been registered by their next owners.
+func (v *view) isRegistered(node string) bool {
+	return v.members[node].IsRegistered || v.members[node].IsAbsent
 }
 
 func (v *view) isReplica(node string, index shard) bool {
