@@ -8,15 +8,20 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/timerecord"
 )
 
-// healTimeRecord adds the ranges of a time record of an earlier format to the manifest, which replaces that record.
+// healTimeRecord adds the ranges of a time record of an earlier format to the manifest.
+// Readers still need a valid copy of that record, so it also rewrites the damaged ones.
 func (h *RecordHealer) healTimeRecord(ctx context.Context, _ verify.Findings) error {
 	ranges, err := h.Committer.ReadUncertainTimes(ctx)
-	if err != nil {
+	if err != nil || len(ranges) == 0 {
 		return err
 	}
-	return h.Committer.AddUncertainTimes(ctx, ranges)
+	if err := h.Committer.AddUncertainTimes(ctx, ranges); err != nil {
+		return err
+	}
+	return timerecord.AddRanges(ctx, h.Tenant.Store, h.Tenant.ID, nil)
 }
 
 // FindCopyTime is the due time of CopyTimeRecord, which runs when the tenant is loaded.

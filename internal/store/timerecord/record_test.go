@@ -11,7 +11,6 @@ import (
 	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/pack"
-	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
 	"bilberry.dev/bilberry/internal/store/register"
 )
@@ -29,8 +28,6 @@ func TestDestroyedRecordIsReadFromItsWitnessOrFails(t *testing.T) {
 		t.Run(action, func(t *testing.T) {
 			store, tenant := memstore.New(), chain.TenantID{1}
 			require.NoError(t, AddRanges(t.Context(), store, tenant, storedRanges))
-			_, err := store.Put(t.Context(), GetWitnessKey(tenant), encodeRanges(storedRanges), objectstore.PutOptions{})
-			require.NoError(t, err)
 			damageRegister(t, store, tenant, action)
 			ranges, err := ReadRanges(t.Context(), store, tenant)
 			require.NoError(t, err)
@@ -47,6 +44,7 @@ func TestWriterWaitsForAnUnreadableRecord(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store, tenant := memstore.New(), chain.TenantID{1}
 		require.NoError(t, AddRanges(t.Context(), store, tenant, storedRanges))
+		require.NoError(t, store.Damage(GetWitnessKey(tenant), memstore.DamageDelete))
 		damageRegister(t, store, tenant, memstore.DamageUnreadable)
 		time.AfterFunc(time.Minute, func() { damageRegister(t, store, tenant, memstore.DamageMakeReadable) })
 		added := clock.UncertainRange{First: 300, Last: 400, Offset: time.Minute}
@@ -64,6 +62,7 @@ func TestRecoveryWaitsForAnUnreadableRecordOfTheNode(t *testing.T) {
 	store := memstore.New()
 	require.NoError(t, AddRanges(t.Context(), store, GetNodeRecordID(node), storedRanges))
 	damageRegister(t, store, GetNodeRecordID(node), memstore.DamageUnreadable)
+	require.NoError(t, store.Damage(GetWitnessKey(GetNodeRecordID(node)), memstore.DamageUnreadable))
 	err := NewRecorder(store, clock.NewBounded(nil)).ReadWriterRanges(t.Context(), new(RecoveredCommits), node)
 	require.Equal(t, failure.Unavailable, failure.CodeOf(err), "%v", err)
 }

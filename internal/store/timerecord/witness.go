@@ -12,13 +12,14 @@ import (
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
-// GetWitnessKey returns the key of a third copy of the record of tenant, which formats 3 and 4 write after the register.
+// GetWitnessKey returns the key of a third copy of the record of tenant, which is written after the register.
 // Most tenants have no record, so without it a lost or rolled-back register would state that every time is certain.
 func GetWitnessKey(tenant chain.TenantID) string { return layout.TimeWitness.FormatKey(tenant) }
 
 // witness is what a read found at GetWitnessKey. It is zero for an absent object.
 type witness struct {
 	ranges []clock.UncertainRange
+	etag   string
 	// damage is set if the object exists but is invalid or unreadable.
 	damage error
 }
@@ -26,19 +27,20 @@ type witness struct {
 func readWitness(ctx context.Context, store objectstore.Store, tenant chain.TenantID) (witness, error) {
 	var ranges []clock.UncertainRange
 	key := GetWitnessKey(tenant)
-	_, err := objectstore.GetValidated(ctx, store, key, func(data []byte) (err error) {
+	object, err := objectstore.GetValidated(ctx, store, key, func(data []byte) (err error) {
 		ranges, err = DecodeRanges(data)
 		return err
 	})
 	switch {
 	case err == nil:
-		return witness{ranges: ranges}, nil
+		return witness{ranges: ranges, etag: object.ETag}, nil
 	case failure.CodeOf(err) == failure.ObjectMissing:
 		return witness{}, nil
 	case errors.Is(err, objectstore.ErrUnreadable):
-		return witness{damage: failure.NewCorrupt(key, err)}, nil
+		etag, etagErr := objectstore.ReadETag(ctx, store, key)
+		return witness{etag: etag, damage: failure.NewCorrupt(key, err)}, etagErr
 	case failure.IsDamage(err):
-		return witness{damage: err}, nil
+		return witness{etag: object.ETag, damage: err}, nil
 	}
 	return witness{}, fmt.Errorf("read %s: %w", key, err)
 }

@@ -58,18 +58,22 @@ func addRangesWithRetries(ctx context.Context, store objectstore.Store, id chain
 	}
 }
 
-// AddRanges makes one attempt to add ranges to the register of the record of tenant.
+// AddRanges makes one attempt to add ranges to the record of tenant. It also rewrites a damaged register or witness.
 func AddRanges(ctx context.Context, store objectstore.Store, tenant chain.TenantID, added []clock.UncertainRange) error {
 	stored, err := readRecord(ctx, store, tenant, register.Heal)
 	ranges := clock.MergeRanges(stored.listRanges(), added)
-	if err != nil || slices.Equal(ranges, stored.valueRanges) {
-		return err
+	if err == nil && !slices.Equal(ranges, stored.valueRanges) {
+		write := register.Swap
+		if stored.valueErr != nil && !errors.Is(stored.valueErr, objectstore.ErrNotFound) {
+			write = register.Recreate
+		}
+		_, err = write(ctx, store, GetKey(tenant), stored.value, encodeRanges(ranges))
 	}
-	write := register.Swap
-	if stored.valueErr != nil && !errors.Is(stored.valueErr, objectstore.ErrNotFound) {
-		write = register.Recreate
+	if err == nil && !slices.Equal(ranges, stored.witness.ranges) {
+		// With this condition, a delayed request replaces no later witness.
+		options := objectstore.PutOptions{IfAbsent: stored.witness.etag == "", IfMatch: stored.witness.etag}
+		_, err = store.Put(ctx, GetWitnessKey(tenant), encodeRanges(ranges), options)
 	}
-	_, err = write(ctx, store, GetKey(tenant), stored.value, encodeRanges(ranges))
 	return err
 }
 
