@@ -15,3 +15,5 @@
 **Tests:** `TestCopyWithOutdatedNamesIsRepaired` and `TestCopyWithAnOutdatedMarkerListsAnUndeletedTenant` in `internal/server/node`. `TestCopyWithOutdatedNamesOfFormat3IsRepaired` is expected to fail. On real processes, copies of buckets with lost, corrupt or outdated names, or with interrupted creations and deletions, were accepted, and no name object of an intact, cleanly stopped bucket changed.
 
 **Closed** by [the cluster record](../cluster-record.md), which deleted the code and tests above. Nodes accept no outside copy, and `store promote` copies the names of a frozen bucket. `TestPromotionKeepsEveryAcknowledgedWriteAndTheNewestTenantOfAName`.
+
+**Found again** in `cluster recover`, which accepts such a copy and derived names from `held_name` alone. It now also counts a deleted tenant that has committed. One that was deleted before format 4 without any commit equals a refused creation, and has no data. `TestCopyWithOutdatedNamesUndeletesTheNewestTenantOfAName`.

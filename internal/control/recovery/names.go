@@ -16,8 +16,11 @@ import (
 )
 
 // hasHeldName is false for a creation that has not got its name, which its new owner finishes or refuses.
+// A deletion before format 4 set no HasHeldName, but only the holder of a name can commit.
 func hasHeldName(m *manifest.Manifest) bool {
-	return m.HasHeldName || !m.IsDeleted() && (m.PendingName == nil || m.PendingName.DeletedAt != 0)
+	origin, _ := m.FindOrigin()
+	hasCommitted := m.Compacted.Txid > origin.Txid && len(m.Gaps) == 0
+	return m.HasHeldName || hasCommitted || !m.IsDeleted() && (m.PendingName == nil || m.PendingName.DeletedAt != 0)
 }
 
 // isPreferredHolder prefers a live tenant even to a newer one, since CreatedAt depends on the clock of one node.
@@ -96,7 +99,7 @@ func (r *recovery) bindName(ctx context.Context, t *tenant) error {
 
 // recordFormerTenant lists t under its name, if that is bound to a newer tenant.
 func (r *recovery) recordFormerTenant(ctx context.Context, t *tenant) error {
-	if t.next == nil || !t.next.HasHeldName || t.next.IsTombstone() || r.holders[t.name] == t {
+	if t.next == nil || !hasHeldName(t.next) || t.next.IsTombstone() || r.holders[t.name] == t {
 		return nil
 	}
 	_, err := catalog.RepairDeletedName(ctx, r.store, t.next, true, func() (bool, error) { return true, nil })
