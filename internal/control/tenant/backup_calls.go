@@ -9,6 +9,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/action"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/log/stream"
 )
@@ -18,7 +19,7 @@ import (
 // It has no effect, so the end of the node's epoch gives failure.NotOwner, and the API routes it again.
 func (t *Tenant) Sync(ctx context.Context) error {
 	err := t.waitUntilBackedUp(ctx)
-	if errors.Is(err, errStopped) || errors.Is(err, stream.ErrStopped) || errors.Is(err, stream.ErrFenced) {
+	if errors.Is(err, action.ErrStopped) || errors.Is(err, stream.ErrStopped) || errors.Is(err, stream.ErrFenced) {
 		return failure.Errorf(failure.NotOwner, "%s", err.Error())
 	}
 	return err
@@ -81,7 +82,7 @@ func (t *Tenant) preferClosedError(err error) error {
 	if err != nil && closedErr != nil && failure.CodeOf(err) != failure.OutcomeUnknown {
 		return closedErr
 	}
-	return markTransient(err)
+	return action.MarkTransient(err)
 }
 
 // Generations returns the retained generations, oldest first.

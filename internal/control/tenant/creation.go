@@ -14,6 +14,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/base/resource"
+	"bilberry.dev/bilberry/internal/control/action"
 	"bilberry.dev/bilberry/internal/control/directory"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/format/manifest"
@@ -110,9 +111,9 @@ func (c *creation) createTenant(ctx context.Context, shared *host) (*Tenant, err
 	err := shared.withExecutor(c.request.Tenant, func(creator *executor) error {
 		c.executor = creator
 		names := naming{executor: creator}
-		return creator.runTask(ctx, lifecycle.Event{Kind: lifecycle.CreateRequested}, nil, handlers{
-			lifecycle.InstallFiles:   reportOutcome(c.installFiles),
-			lifecycle.CommitCreation: reportOutcome(c.commitCreation),
+		return creator.runTask(ctx, lifecycle.Event{Kind: lifecycle.CreateRequested}, nil, action.Handlers{
+			lifecycle.InstallFiles:   action.ReportOutcome(c.installFiles),
+			lifecycle.CommitCreation: action.ReportOutcome(c.commitCreation),
 			lifecycle.PinSource:      c.waitForSource,
 			lifecycle.BindName: func(ctx context.Context) (lifecycle.Event, error) {
 				result, err := names.bindName(ctx, c.bindName)
@@ -120,10 +121,10 @@ func (c *creation) createTenant(ctx context.Context, shared *host) (*Tenant, err
 					// The name stays pending, and is bound if its record is repaired.
 					err = failure.Errorf(failure.Unavailable, "%w", err)
 				}
-				return result, markPartialEffect(err)
+				return result, action.MarkPartialEffect(err)
 			},
-			lifecycle.RecordName:  reportOutcome(c.recordName),
-			lifecycle.MarkDeleted: reportOutcome(c.markDeleted),
+			lifecycle.RecordName:  action.ReportOutcome(c.recordName),
+			lifecycle.MarkDeleted: action.ReportOutcome(c.markDeleted),
 		})
 	})
 	if err == nil {
@@ -137,7 +138,7 @@ func (c *creation) installFiles(ctx context.Context) error {
 	shared, local := c.executor.host, c.executor.local
 	// The task is already visible to a drain, so either that waits for it or this check sees the drain.
 	if shared.isDraining() {
-		return shared.newDrainingError(failure.NotOwner)
+		return action.NewDrainingError(failure.NotOwner, shared.Config.NodeID)
 	}
 	isPinning := false
 	preparation, preparationCtx := errgroup.WithContext(ctx)
@@ -178,7 +179,7 @@ func (c *creation) commitCreation(ctx context.Context) error {
 	c.request.PendingName = &manifest.PendingName{Txid: owner.Start.Txid}
 	c.tenant = newTenant(c.executor, c.name.Name)
 	if err := c.tenant.log.Attach(ctx, owner.Epoch, owner.Start, owner.ClosedTime); err != nil {
-		return markOutcomeUnknown(err)
+		return action.MarkOutcomeUnknown(err)
 	}
 	tenantBackup, err := shared.Backups.Create(ctx, c.request, source{c.tenant})
 	if failure.IsDamage(err) {
@@ -186,10 +187,10 @@ func (c *creation) commitCreation(ctx context.Context) error {
 		err = failure.Errorf(failure.Unavailable, "the files or the manifest of the new tenant are damaged: %s", err.Error())
 	}
 	if err != nil {
-		return markOutcomeUnknown(err)
+		return action.MarkOutcomeUnknown(err)
 	}
 	c.tenant.backup.Store(tenantBackup)
-	return markPartialEffect(c.executor.local.RemoveCreationMarker())
+	return action.MarkPartialEffect(c.executor.local.RemoveCreationMarker())
 }
 
 // waitForSource refuses a fork whose base is damaged. After any other error of the check, the first read repeats it.
@@ -203,7 +204,7 @@ func (c *creation) waitForSource(context.Context) (lifecycle.Event, error) {
 
 // markDeleted ends a refused creation. No listing shows its backup, which would hold imported data or pin a fork's source.
 func (c *creation) markDeleted(context.Context) error {
-	return markPartialEffect(c.tenant.commitChange(func(next *manifest.Manifest) error {
+	return action.MarkPartialEffect(c.tenant.commitChange(func(next *manifest.Manifest) error {
 		next.DeletedAt, next.PendingName = cmp.Or(next.DeletedAt, c.executor.host.Clock.Now()), nil
 		if !next.IsTombstone() {
 			next.Retention = manifest.Retention{Period: min(next.Retention.Period, catalog.RefusedCreationRetention), IsExplicit: true}
@@ -224,5 +225,5 @@ func (c *creation) recordName(ctx context.Context) error {
 	if errors.Is(holderErr, objectstore.ErrPreconditionFailed) {
 		holderErr = recordHolder(ctx, c.tenant) // The write was torn, or met a delayed one.
 	}
-	return cmp.Or(err, markPartialEffect(holderErr))
+	return cmp.Or(err, action.MarkPartialEffect(holderErr))
 }

@@ -129,7 +129,7 @@ func (d *database) openPages(ctx context.Context) error {
 	role := localcopy.Role{
 		OpenReader: d.openReader, OnDamage: d.handleDamage, OnBackupDamage: d.reportBackupDamage,
 		ListPeers: d.executor.hydration.listPeers,
-		IsDamaged: d.executor.getState().Copy == lifecycle.CopyDamaged,
+		IsDamaged: d.executor.GetState().Copy == lifecycle.CopyDamaged,
 	}
 	if tenantBackup := d.getBackup(); tenantBackup != nil {
 		role.Manifest = tenantBackup.Manifest()
@@ -144,7 +144,7 @@ func (d *database) openPages(ctx context.Context) error {
 		return err
 	}
 	d.executor.step(lifecycle.Event{Kind: lifecycle.DatabaseOpened})
-	defer d.executor.hydration.startIfNeeded()
+	defer d.executor.hydration.StartIfNeeded()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.pages, d.lastUsed = pages, time.Now()
@@ -284,4 +284,13 @@ func (t *Tenant) GetOwnership() *engine.Ownership {
 		t.database.ownership.CompareAndSwap(nil, new(engine.Ownership))
 	}
 	return t.database.ownership.Load()
+}
+
+func (d *database) countRunningSessions() int {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.engine == nil {
+		return 0
+	}
+	return d.engine.CountRunningSessions()
 }

@@ -2,14 +2,12 @@ package tenant
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"sync/atomic"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/contextutil"
-	"bilberry.dev/bilberry/internal/base/failure"
-	"bilberry.dev/bilberry/internal/base/resource"
+	"bilberry.dev/bilberry/internal/control/action"
 	"bilberry.dev/bilberry/internal/control/localcopy"
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 )
@@ -23,10 +21,6 @@ type openRetry struct {
 	lacksSpace atomic.Bool
 }
 
-func isDiskRefusal(err error) bool {
-	return errors.Is(err, resource.ErrExhausted) && failure.CodeOf(err) == resource.Disk.Code
-}
-
 // openFiles opens the local files, and replaces them if they keep failing. The caller holds filesMutex.
 func (d *database) openFiles(ctx context.Context, role localcopy.Role) (*pagestore.Store, error) {
 	shared, local := d.executor.host, d.executor.local
@@ -36,7 +30,7 @@ func (d *database) openFiles(ctx context.Context, role localcopy.Role) (*pagesto
 		role.IsDamaged = true
 		return d.openFiles(ctx, role)
 	}
-	lacksSpace := isDiskRefusal(err)
+	lacksSpace := action.IsDiskRefusal(err)
 	if lacksSpace {
 		d.retry.lacksSpace.Store(true)
 	}
@@ -75,7 +69,7 @@ func (d *database) openOrMove(ctx context.Context) (needsRetry bool) {
 		return false // It serves no request.
 	}
 	logger := slog.With("tenant", d.name, "cause", err)
-	if err = shared.moveToOtherNode(ctx, tenant); err == nil {
+	if err = shared.transfers.MoveToOtherNode(ctx, transferSource{tenant}); err == nil {
 		logger.Warn("moved a tenant whose database does not fit this node")
 	} else if ctx.Err() == nil {
 		logger.Warn("a tenant whose database does not fit this node cannot be moved yet", "error", err)

@@ -6,6 +6,7 @@ import (
 	"syscall"
 
 	"bilberry.dev/bilberry/internal/base/resource"
+	"bilberry.dev/bilberry/internal/control/action"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/format/manifest"
 )
@@ -21,18 +22,18 @@ func (t *Tenant) runDeletion(ctx context.Context) error {
 	if err := t.publishTail(ctx); err != nil {
 		return err
 	}
-	if t.executor.getState().HoldsName() {
+	if t.executor.GetState().HoldsName() {
 		t.hasHeldName.Store(true)
 	}
-	detached := &detachment{tenant: t}
+	detached := t.newDetachment()
 	defer t.startNameMarkerUpdate()
 	defer t.host.tasks.Go(t.shareBaseIfDeleted)
-	return t.runTask(ctx, lifecycle.DeleteRequested, handlers{
-		lifecycle.Detach: reportOutcome(detached.detach),
+	return t.runTask(ctx, lifecycle.DeleteRequested, action.Handlers{
+		lifecycle.Detach: action.ReportOutcome(detached.Detach),
 		lifecycle.MarkDeleted: func(context.Context) (lifecycle.Event, error) {
-			return (&detachedChange{tenant: t, change: t.recordDeletion}).commit()
+			return detached.CommitChange(t.recordDeletion)
 		},
-		lifecycle.Reattach: reportOutcome(detached.reattach),
+		lifecycle.Reattach: action.ReportOutcome(detached.Reattach),
 	})
 }
 
@@ -51,7 +52,7 @@ func (e eviction) isDue() bool {
 	if !e.tenant.host.writes.IsDiskSpaceLow() {
 		return false
 	}
-	state := e.tenant.executor.getState()
+	state := e.tenant.executor.GetState()
 	return state.Existence == lifecycle.Deleted && state.Copy != lifecycle.CopyAbsent && state.Task == lifecycle.NoTask &&
 		e.isBackupComplete()
 }
@@ -97,9 +98,9 @@ func (e eviction) evictIfDue(ctx context.Context) error {
 	if err := e.endUse(ctx); err != nil || !e.areFilesUnused() {
 		return err
 	}
-	return ignoreRefusal(e.tenant.runTask(ctx, lifecycle.EvictRequested, handlers{
+	return action.IgnoreRefusal(e.tenant.runTask(ctx, lifecycle.EvictRequested, action.Handlers{
 		lifecycle.VerifyBackup: e.tenant.verifyBackup,
-		lifecycle.RetireCopy:   reportOutcome(e.retireFiles),
+		lifecycle.RetireCopy:   action.ReportOutcome(e.retireFiles),
 	}))
 }
 

@@ -2,7 +2,6 @@ package tenant
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -13,26 +12,10 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/action"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
+	"bilberry.dev/bilberry/internal/control/transfer"
 )
-
-// handler performs one action of the lifecycle. Its error reaches the caller of the task only if Step says so.
-type handler func(context.Context) (lifecycle.Event, error)
-
-// handlers has the handlers of one task, or of one notification.
-type handlers map[lifecycle.ActionKind]handler
-
-// reportOutcome returns a handler that reports the error of perform as Succeeded or Failed.
-func reportOutcome(perform func(context.Context) error) handler {
-	return func(ctx context.Context) (lifecycle.Event, error) { return classifyError(perform(ctx)) }
-}
-
-func classifyError(err error) (lifecycle.Event, error) {
-	if err != nil {
-		return lifecycle.Event{Kind: lifecycle.Failed}, err
-	}
-	return lifecycle.Event{Kind: lifecycle.Succeeded}, nil
-}
 
 // executor holds the lifecycle state of one tenant on this node, and performs the actions
 // that lifecycle.Step returns. Nothing else changes that state or destroys the tenant's data.
@@ -41,12 +24,9 @@ type executor struct {
 	id        chain.TenantID
 	local     *localCopy
 	hydration hydration
-	// arrival is nil unless a handoff to this node is attached and not loaded yet.
-	arrival atomic.Pointer[arrival]
+	target    *transfer.Target
 	// tenantName is nil until a reconciliation has read the manifest.
 	tenantName atomic.Pointer[string]
-	// standbyBytes is the database size in the last request to follow the tenant.
-	standbyBytes atomic.Int64
 
 	mutex sync.Mutex
 	state lifecycle.State
@@ -61,8 +41,9 @@ func newExecutor(shared *host, id chain.TenantID) *executor {
 	created := &executor{host: shared, id: id}
 	created.local = &localCopy{host: shared, id: id, Copy: shared.copies.GetCopy(id)}
 	created.hydration.executor = created
+	created.target = shared.transfers.NewTarget(id, created.local.Copy, &created.hydration)
 	created.cleanup = newCleanupTimer(func() {
-		shared.tasks.Go(func(ctx context.Context) { runCleanup(ctx, shared, id) })
+		shared.tasks.Go(func(ctx context.Context) { shared.CleanUpTenant(ctx, id) })
 	})
 	return created
 }
@@ -73,7 +54,7 @@ func (e *executor) release() {
 	e.host.registry.releaseExecutor(e.id, e.state == lifecycle.State{} && !e.cleanup.isPending())
 }
 
-func (e *executor) getState() lifecycle.State {
+func (e *executor) GetState() lifecycle.State {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	return e.state
@@ -93,10 +74,10 @@ func (e *executor) setTenant(tenant *Tenant) {
 
 // runTask reports request and performs the task that it starts. requester is the Tenant on whose behalf
 // the request is made, if any: one that has been unloaded must not act on its successor.
-func (e *executor) runTask(ctx context.Context, request lifecycle.Event, requester *Tenant, available handlers) error {
+func (e *executor) runTask(ctx context.Context, request lifecycle.Event, requester *Tenant, available action.Handlers) error {
 	ctx, end, ok := e.host.tasks.Begin(ctx)
 	if !ok {
-		return errStopped
+		return action.ErrStopped
 	}
 	defer end()
 	ctx, cancel := context.WithCancel(ctx)
@@ -104,21 +85,21 @@ func (e *executor) runTask(ctx context.Context, request lifecycle.Event, request
 	actions, awaited, err := e.startTask(ctx, cancel, request, requester)
 	var lastErr error
 	for len(actions) > 0 {
-		action := actions[0]
-		if actions = actions[1:]; action.Kind == lifecycle.ReportError {
+		next := actions[0]
+		if actions = actions[1:]; next.Kind == lifecycle.ReportError {
 			// A refusal holds only if the step that undoes the request's work is known to have taken effect.
 			if err == nil || failure.CodeOf(lastErr) == failure.OutcomeUnknown {
 				err = lastErr
 			}
 			continue
 		}
-		result, actionErr := e.performAction(ctx, action, available)
-		if action.Kind == awaited {
+		result, actionErr := e.performAction(ctx, next, available)
+		if next.Kind == awaited {
 			lastErr = actionErr
 			actions, awaited = e.step(result)
 		}
 	}
-	return markTransient(err)
+	return action.MarkTransient(err)
 }
 
 func (e *executor) startTask(
@@ -151,13 +132,13 @@ func (e *executor) startTask(
 }
 
 // notify reports an event that belongs to no task, and performs its actions up to the first error.
-func (e *executor) notify(ctx context.Context, event lifecycle.Event, available handlers) error {
+func (e *executor) notify(ctx context.Context, event lifecycle.Event, available action.Handlers) error {
 	actions, _ := e.step(event)
-	for _, action := range actions {
-		if action.Kind == lifecycle.Refuse {
-			return failure.Errorf(failure.Unavailable, "tenant %s: event %q: %s", e.id, event.Kind, action.Reason)
+	for _, next := range actions {
+		if next.Kind == lifecycle.Refuse {
+			return failure.Errorf(failure.Unavailable, "tenant %s: event %q: %s", e.id, event.Kind, next.Reason)
 		}
-		if _, err := e.performAction(ctx, action, available); err != nil {
+		if _, err := e.performAction(ctx, next, available); err != nil {
 			return err
 		}
 	}
@@ -189,23 +170,22 @@ func (e *executor) stepLocked(event lifecycle.Event) []lifecycle.Action {
 }
 
 // performAction prefers the handlers of the task to those that every task shares.
-func (e *executor) performAction(ctx context.Context, action lifecycle.Action, available handlers) (lifecycle.Event, error) {
-	if action.Evidence != lifecycle.NoEvidence {
-		slog.Debug("destructive action", "tenant_id", e.id, "action", action.Kind, "evidence", action.Evidence)
+func (e *executor) performAction(ctx context.Context, next lifecycle.Action, available action.Handlers) (lifecycle.Event, error) {
+	if next.Evidence != lifecycle.NoEvidence {
+		slog.Debug("destructive action", "tenant_id", e.id, "action", next.Kind, "evidence", next.Evidence)
 	}
-	switch action.Kind {
+	switch next.Kind {
 	case lifecycle.JoinStream, lifecycle.CommitClaim, lifecycle.CommitClaimWithoutDatabase, lifecycle.Load:
 		e.local.ReclaimLog() // Each of these actions attaches the log.
 	default:
 	}
-	if perform := available[action.Kind]; perform != nil {
+	if perform := available[next.Kind]; perform != nil {
 		return perform(ctx)
 	}
 	var err error
-	switch tenant := e.getTenant(); action.Kind {
+	switch tenant := e.getTenant(); next.Kind {
 	case lifecycle.LeaveStream:
-		e.arrival.Store(nil)
-		err = e.local.leaveStream(ctx)
+		err = e.target.AbandonArrival(ctx)
 	case lifecycle.RetireCopy:
 		err = e.local.Retire(ctx)
 	case lifecycle.DiscardCopy:
@@ -216,11 +196,11 @@ func (e *executor) performAction(ctx context.Context, action lifecycle.Action, a
 			e.keepManifestOfFailedMove(tenant)
 		}
 	case lifecycle.OpenDatabase, lifecycle.EndSessions:
-		e.performAfterTask(action.Kind, tenant)
+		e.performAfterTask(next.Kind, tenant)
 	default:
-		panic(fmt.Sprintf("the %s of tenant %s has no handler for action %q", e.getState().Task, e.id, action.Kind))
+		panic(fmt.Sprintf("the %s of tenant %s has no handler for action %q", e.GetState().Task, e.id, next.Kind))
 	}
-	return classifyError(err)
+	return action.ClassifyError(err)
 }
 
 // performAfterTask performs an action that follows the end of its task, when tenant may already be nil.
@@ -234,11 +214,6 @@ func (e *executor) performAfterTask(kind lifecycle.ActionKind, tenant *Tenant) {
 	}
 }
 
-// refusalError is a request that the lifecycle state does not allow.
-type refusalError lifecycle.Reason
-
-func (r refusalError) Error() string { return string(r) }
-
 func (e *executor) newRefusal(reason lifecycle.Reason) error {
 	code, name := failure.Conflict, e.id.String()
 	if reason == lifecycle.NotServed {
@@ -247,13 +222,5 @@ func (e *executor) newRefusal(reason lifecycle.Reason) error {
 	if e.tenant != nil {
 		name = strconv.Quote(e.tenant.name)
 	}
-	return failure.Errorf(code, "tenant %s on node %s: %w", name, e.host.Config.NodeID, refusalError(reason))
-}
-
-// ignoreRefusal returns nil if err refuses a request that has become unnecessary.
-func ignoreRefusal(err error) error {
-	if _, isRefusal := errors.AsType[refusalError](err); isRefusal {
-		return nil
-	}
-	return err
+	return failure.Errorf(code, "tenant %s on node %s: %w", name, e.host.Config.NodeID, action.RefusalError(reason))
 }

@@ -11,6 +11,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/resource"
+	"bilberry.dev/bilberry/internal/control/action"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
@@ -108,7 +109,7 @@ func (t *Tenant) Reset(
 
 // mayDeletionBeDue reports whether the tenant is a fork whose lifetime may have ended, and no other task runs.
 func (t *Tenant) mayDeletionBeDue() bool {
-	return t.getBackup().MayDeletionBeDue() && t.executor.getState().Task == lifecycle.NoTask
+	return t.getBackup().MayDeletionBeDue() && t.executor.GetState().Task == lifecycle.NoTask
 }
 
 func (t *Tenant) deleteIfDue(ctx context.Context) error {
@@ -118,7 +119,7 @@ func (t *Tenant) deleteIfDue(ctx context.Context) error {
 	if isDue, err := t.getBackup().ConfirmDeletionDue(ctx); !isDue {
 		return err
 	}
-	return ignoreRefusal(t.runDeletion(ctx)) // Delete would wait for an undeletion, which makes the fork permanent.
+	return action.IgnoreRefusal(t.runDeletion(ctx)) // Delete would wait for an undeletion, which makes the fork permanent.
 }
 
 // checkLifetime refuses a task for a fork that is due for deletion, which a series of tasks would postpone.
@@ -127,7 +128,7 @@ func (t *Tenant) checkLifetime(ctx context.Context) error {
 		return nil
 	}
 	if isDue, err := t.getBackup().ConfirmDeletionDue(ctx); !isDue {
-		return markTransient(err)
+		return action.MarkTransient(err)
 	}
 	return failure.Errorf(failure.Conflict, "fork %q is past its expires_at, %s, and is being deleted",
 		t.name, t.getBackup().Manifest().ExpiresAt)

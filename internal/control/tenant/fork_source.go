@@ -10,6 +10,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/resource"
+	"bilberry.dev/bilberry/internal/control/action"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/format/manifest"
@@ -127,11 +128,11 @@ func (t *Tenant) shareBaseIfDeleted(ctx context.Context) {
 func classifyPin(err error, forkName string) (lifecycle.Event, error) {
 	switch failure.CodeOf(err) {
 	case "":
-		return classifyError(nil)
+		return action.ClassifyError(nil)
 	case failure.PointExpired:
 		return lifecycle.Event{Kind: lifecycle.SourceLost}, err
 	default:
-		return classifyError(failure.Errorf(failure.OutcomeUnknown, "fork %q is completed once its source is pinned: %w",
+		return action.ClassifyError(failure.Errorf(failure.OutcomeUnknown, "fork %q is completed once its source is pinned: %w",
 			forkName, err))
 	}
 }

@@ -7,16 +7,17 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cenkalti/backoff/v5"
 	"golang.org/x/sync/semaphore"
 
 	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/task"
+	"bilberry.dev/bilberry/internal/control/action"
 	"bilberry.dev/bilberry/internal/control/admission"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/localcopy"
+	"bilberry.dev/bilberry/internal/control/transfer"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 	"bilberry.dev/bilberry/internal/sqlite/pastsql"
@@ -26,7 +27,6 @@ const (
 	recoveryConcurrency = 8
 	readBackConcurrency = 4
 	reclaimInterval     = time.Second
-	retryInterval       = 500 * time.Millisecond
 )
 
 // host holds the services and budgets that all tenants of an incarnation share.
@@ -35,6 +35,7 @@ type host struct {
 	tasks         *task.Group
 	registry      *registry
 	copies        *localcopy.Disk
+	transfers     *transfer.Service
 	writes        *admission.Writes
 	storedSpace   *storedSpace
 	openDatabases *admission.OpenDatabases
@@ -80,6 +81,7 @@ func newHost(ctx context.Context, options Options) *host {
 		Tasks: shared.tasks, SendOffer: shared.sendOffer, RequestPages: shared.requestPages,
 		CheckOwnerIsHydrated: shared.checkOwnerIsHydrated,
 	})
+	shared.transfers = newTransferService(shared)
 	if err := shared.copies.Collector.AdoptRetiredCopies(); err != nil {
 		slog.Warn("listing the retired copies failed", "error", err)
 	}
@@ -90,7 +92,7 @@ func (h *host) loadTenant(ctx context.Context, id chain.TenantID) (*Tenant, erro
 	if tenant := h.registry.findByID(id); tenant != nil {
 		return tenant, nil
 	}
-	err := h.withExecutor(id, func(current *executor) error { return current.reconcile(ctx, cluster.ClaimRequest{}) })
+	err := h.ReconcileTenant(ctx, id)
 	if failure.CodeOf(err) == failure.Internal {
 		return nil, failure.Errorf(failure.Unavailable, "load tenant %s: %w", id, err)
 	} else if err != nil {
@@ -100,6 +102,10 @@ func (h *host) loadTenant(ctx context.Context, id chain.TenantID) (*Tenant, erro
 		return tenant, nil
 	}
 	return nil, h.newNotOwnerError(id)
+}
+
+func (h *host) ReconcileTenant(ctx context.Context, id chain.TenantID) error {
+	return h.withExecutor(id, func(current *executor) error { return current.reconcile(ctx, cluster.ClaimRequest{}) })
 }
 
 // withExecutor calls use with the one executor of id.
@@ -116,30 +122,7 @@ func (h *host) selectIdleTimeout() time.Duration {
 func (h *host) isDraining() bool { return h.Membership.Self().Draining }
 
 func (h *host) newNotOwnerError(id chain.TenantID) error {
-	return failure.Errorf(failure.NotOwner, "node %s does not own tenant %s", h.Config.NodeID, id)
-}
-
-func (h *host) newDrainingError(code failure.Code) error {
-	return failure.Errorf(code, "node %s is draining and accepts no tenant until it restarts", h.Config.NodeID)
-}
-
-// retryUntilDefinite repeats attempt until its outcome is known or the incarnation ends.
-func (h *host) retryUntilDefinite(attempt func(context.Context) error) error {
-	return retryUntilDefinite(h.tasks.Context(), attempt)
-}
-
-func retryUntilDefinite(ctx context.Context, attempt func(context.Context) error) (err error) {
-	// Retry's own error is the cause of ctx, which would hide that the last attempt may take effect.
-	_, _ = backoff.Retry(ctx, func() (struct{}, error) {
-		if err = markOutcomeUnknown(attempt(ctx)); failure.CodeOf(err) != failure.OutcomeUnknown {
-			return struct{}{}, nil
-		}
-		return struct{}{}, err
-	}, backoff.WithBackOff(backoff.NewConstantBackOff(retryInterval)), backoff.WithMaxElapsedTime(0),
-		backoff.WithNotify(func(err error, _ time.Duration) {
-			slog.Warn("a change is retried until its outcome is known", "error", err)
-		}))
-	return err
+	return action.NewNotOwnerError(h.Config.NodeID, id)
 }
 
 func (h *host) reclaimLog(ctx context.Context) {

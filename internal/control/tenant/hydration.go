@@ -17,6 +17,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/resource"
+	"bilberry.dev/bilberry/internal/control/action"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 )
@@ -64,8 +65,8 @@ func (h *hydration) isNeeded() bool {
 	return tenant.getBackup() != nil && !tenant.getBackup().Manifest().IsShared() && !tenant.getBackup().Manifest().IsTombstone()
 }
 
-// startIfNeeded starts the hydration, or ends the delay before its next attempt. It returns nil if none is needed.
-func (h *hydration) startIfNeeded() (attemptEnded <-chan struct{}) {
+// StartIfNeeded starts the hydration, or ends the delay before its next attempt. It returns nil if none is needed.
+func (h *hydration) StartIfNeeded() (attemptEnded <-chan struct{}) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	switch {
@@ -87,7 +88,7 @@ func (h *hydration) runAttempts(ctx context.Context, wakeup contextutil.Signal) 
 	}
 	delays := backoff.NewExponentialBackOff()
 	delays.MaxInterval = maxHydrationRetryDelay
-	for h.runAttempt(ctx) && contextutil.Sleep(ctx, retryInterval) {
+	for h.runAttempt(ctx) && contextutil.Sleep(ctx, action.RetryInterval) {
 		select {
 		case <-wakeup:
 		case <-time.After(delays.NextBackOff()):
@@ -100,7 +101,7 @@ func (h *hydration) runAttempt(ctx context.Context) (isStillNeeded bool) {
 	attempt, isStandby := h.attemptCount.Add(1), func() bool { return h.executor.getTenant() == nil }
 	err := h.executor.host.hydrations.RunHydration(ctx, h.executor.local.MeasureAbsentPages(), isStandby, h.hydratePages)
 	var previousDamage, diskRefusal *error
-	if isDiskRefusal(err) {
+	if action.IsDiskRefusal(err) {
 		diskRefusal = &err
 	}
 	h.diskRefusal.Store(diskRefusal)
@@ -157,8 +158,8 @@ func (h *hydration) hydratePages(ctx context.Context) error {
 	return hydrate(pages)
 }
 
-// getDamage returns nil unless the files lack a page that neither the backup nor another copy provides.
-func (h *hydration) getDamage() error {
+// GetDamage returns nil unless the files lack a page that neither the backup nor another copy provides.
+func (h *hydration) GetDamage() error {
 	if damage := h.damage.Load(); damage != nil && !h.executor.local.IsHydrated() {
 		return *damage
 	}
@@ -170,24 +171,24 @@ func (h *hydration) lacksDiskSpace() bool {
 	return h.diskRefusal.Load() != nil && !h.executor.local.IsHydrated()
 }
 
-// confirmDamage is getDamage after another attempt, because a repair may have replaced the damaged object.
+// confirmDamage is GetDamage after another attempt, because a repair may have replaced the damaged object.
 func (h *hydration) confirmDamage(ctx context.Context) error {
-	if h.getDamage() == nil {
+	if h.GetDamage() == nil {
 		return nil
 	}
-	return cmp.Or(h.waitUntilDone(ctx), h.getDamage())
+	return cmp.Or(h.waitUntilDone(ctx), h.GetDamage())
 }
 
 // waitUntilDone returns the damage of an attempt that starts after the call. It also returns a lack of
 // disk space, which can last while the caller holds a worker or a lock. It outlasts other errors.
 func (h *hydration) waitUntilDone(ctx context.Context) error {
 	earlierCount := h.attemptCount.Load()
-	for attemptEnded := h.startIfNeeded(); attemptEnded != nil; attemptEnded = h.startIfNeeded() {
+	for attemptEnded := h.StartIfNeeded(); attemptEnded != nil; attemptEnded = h.StartIfNeeded() {
 		if !contextutil.WaitForEvent(ctx, attemptEnded) {
 			return failure.Errorf(failure.NotBackedUp, "node %s has not hydrated tenant %s yet: %w",
 				h.executor.host.Config.NodeID, h.executor.id, ctx.Err())
 		}
-		if damage := h.getDamage(); damage != nil && h.damagedAttempt.Load() > earlierCount {
+		if damage := h.GetDamage(); damage != nil && h.damagedAttempt.Load() > earlierCount {
 			return damage
 		}
 		if refusal := h.diskRefusal.Load(); refusal != nil {
@@ -197,7 +198,7 @@ func (h *hydration) waitUntilDone(ctx context.Context) error {
 	return nil
 }
 
-func (h *hydration) addPeer(node string) {
+func (h *hydration) AddPeer(node string) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if node != h.executor.host.Config.NodeID && !slices.Contains(h.peers, node) && !h.executor.local.IsHydrated() {

@@ -9,6 +9,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/resource"
+	"bilberry.dev/bilberry/internal/control/action"
 	"bilberry.dev/bilberry/internal/control/admission"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/sqlite/importer"
@@ -20,7 +21,7 @@ func (m *Manager) Import(
 ) (_ *Tenant, report adminapi.ImportReport, err error) {
 	shared := m.host
 	if shared.isDraining() {
-		return nil, report, shared.newDrainingError(failure.NotOwner)
+		return nil, report, action.NewDrainingError(failure.NotOwner, shared.Config.NodeID)
 	}
 	if err := checkNameIsFree(ctx, shared, NameRequest{Name: name, MayReuse: true}); err != nil {
 		return nil, report, err

@@ -43,7 +43,7 @@ func collectManifests(previous *Manager) map[chain.TenantID]inheritedManifest {
 
 // keepManifestOfFailedMove follows the unloading of tenant. A fence fails a move before the next epoch collects the manifests.
 func (e *executor) keepManifestOfFailedMove(tenant *Tenant) {
-	state := e.getState()
+	state := e.GetState()
 	if state.Ownership != lifecycle.OwnerUnknown || state.Task != lifecycle.Move && state.Task != lifecycle.VerifiedMove {
 		return
 	}

@@ -29,8 +29,8 @@ type handoffVersions struct {
 // IsHandoffVersion reports whether version is that of a tenant that has moved away. It has only an ownership epoch.
 func IsHandoffVersion(version manifest.Version) bool { return version.Revision == 0 }
 
-// recordHandoff keeps this node from serving the tenant id again from a manifest that precedes ownershipEpoch.
-func (h *host) recordHandoff(id chain.TenantID, ownershipEpoch uint64) {
+// RecordHandoff keeps this node from serving the tenant id again from a manifest that precedes ownershipEpoch.
+func (h *host) RecordHandoff(id chain.TenantID, ownershipEpoch uint64) {
 	h.handoffs.mutex.Lock()
 	defer h.handoffs.mutex.Unlock()
 	next := ManifestVersions{id: {Incarnation: manifest.Incarnation{OwnershipEpoch: ownershipEpoch}}}

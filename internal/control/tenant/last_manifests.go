@@ -19,7 +19,7 @@ func (m *Manager) IsAcquiringAny(tenants ManifestVersions) bool {
 		if _, isListed := tenants[executor.id]; !isListed {
 			continue
 		}
-		if state := executor.getState(); state.Task != lifecycle.NoTask && !state.IsServed() {
+		if state := executor.GetState(); state.Task != lifecycle.NoTask && !state.IsServed() {
 			return true
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
+	"bilberry.dev/bilberry/internal/control/transfer"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/catalog"
@@ -126,7 +127,7 @@ func (l *load) renewOwnershipIfAhead(ctx context.Context) error {
 		// The index drops a tenant that is detached and compacted, and with it the time that clients saw closed.
 		closedTime = max(closedTime, writer.Index().ClosedTime)
 	}
-	setOwner(next, manifest.Ownership{
+	transfer.SetOwner(next, manifest.Ownership{
 		Stream: next.Owner.Stream, Epoch: next.Owner.Epoch + 1, Start: head.Position, ClosedTime: closedTime,
 	})
 	return l.swapManifest(ctx, next)
@@ -164,16 +165,6 @@ func (l *load) findHead() manifest.Head {
 }
 
 func (l *load) swapManifest(ctx context.Context, next *manifest.Manifest) (err error) {
-	l.current, err = l.executor.host.swapAsOwner(ctx, l.current, next)
+	l.current, err = l.executor.host.transfers.SwapAsOwner(ctx, l.current, next)
 	return err
-}
-
-// setOwner sets next.Owner, keeping the previous owner's uncompacted transactions reachable.
-func setOwner(next *manifest.Manifest, owner manifest.Ownership) {
-	if next.Compacted.Txid < owner.Start.Txid && next.Owner.Start.Txid < owner.Start.Txid {
-		next.FormerOwners = append(next.FormerOwners, next.Owner)
-	}
-	if next.Owner = owner; next.Standby == owner.Stream.Node {
-		next.Standby = ""
-	}
 }

@@ -6,12 +6,10 @@ import (
 	"io/fs"
 	"strings"
 
-	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/control/localcopy"
-	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/log/nodelog"
 	"bilberry.dev/bilberry/internal/store/catalog"
 )
@@ -63,56 +61,4 @@ func (c *localCopy) mayOwnCreatedTenant(ctx context.Context) (bool, error) {
 		}
 	}
 	return false, nil
-}
-
-// leaveStream detaches a tenant that is not loaded.
-func (c *localCopy) leaveStream(ctx context.Context) error {
-	if !c.host.Stream.Tail(c.id).Attached && c.getLog().OwnershipEpoch() == 0 {
-		return nil
-	}
-	if err := c.host.Stream.Flush(ctx, c.id); err != nil {
-		return err
-	}
-	tail := c.host.Stream.Tail(c.id)
-	if !tail.Attached {
-		return nil
-	}
-	_, err := c.getLog().Detach(tail.OwnershipEpoch, tail.Head)
-	return err
-}
-
-// copyFromBackup brings the files of a tenant that this node does not own yet to head. They may be sparse.
-func (c *localCopy) copyFromBackup(ctx context.Context, reader *restore.Reader, head chain.Position) error {
-	return c.advanceInRole(ctx, reader, head, localcopy.NewRole(reader))
-}
-
-func (c *localCopy) advanceInRole(
-	ctx context.Context, reader *restore.Reader, head chain.Position, role localcopy.Role,
-) error {
-	if err := c.dropVoidRecordsIfDetached(ctx, reader, head); err != nil {
-		return err
-	}
-	_, err := c.Advance(ctx, head, role)
-	return err
-}
-
-// dropVoidRecordsIfDetached skips an attached log: its records are
-// confirmed, and its head must stay where the stream has it.
-func (c *localCopy) dropVoidRecordsIfDetached(ctx context.Context, reader *restore.Reader, head chain.Position) error {
-	if log := c.getLog(); log.IsAttached(log.OwnershipEpoch()) {
-		return nil
-	}
-	return c.DropVoidRecords(ctx, reader, head)
-}
-
-// classifyCopy reports the result of copyFromBackup as an event.
-func classifyCopy(err error, current *manifest.Manifest, head chain.Position) (lifecycle.Event, error) {
-	if !failure.IsDamage(err) {
-		return classifyError(err)
-	}
-	protection := convertProtection(current)
-	if protection == lifecycle.Unrepairable && head.Txid > current.Hold.Txid {
-		protection = lifecycle.Repairing // A commit after the frozen position shows that the owner has a database again.
-	}
-	return lifecycle.Event{Kind: lifecycle.BackupDamaged, Protection: protection}, err
 }

@@ -35,7 +35,7 @@ func (m *Manager) listLoadingTenants() (loading []directory.Entry, _ error) {
 		return nil, failure.Errorf(failure.Unavailable, "node %s is loading its tenants", m.host.Config.NodeID)
 	}
 	for _, executor := range m.host.registry.listExecutors() {
-		if state := executor.getState(); state.Ownership != lifecycle.Loading || state.Task == lifecycle.Creation {
+		if state := executor.GetState(); state.Ownership != lifecycle.Loading || state.Task == lifecycle.Creation {
 			continue
 		}
 		name := executor.tenantName.Load()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/control/action"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/log/nodelog"
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
@@ -55,8 +56,8 @@ func (r *logRetention) releaseCoveredRecords(ctx context.Context, getProtection 
 			return err
 		}
 	}
-	return r.executor.notify(ctx, lifecycle.Event{Kind: lifecycle.LogCovered, Protection: getProtection()}, handlers{
-		lifecycle.ReleaseLog: reportOutcome(func(context.Context) error {
+	return r.executor.notify(ctx, lifecycle.Event{Kind: lifecycle.LogCovered, Protection: getProtection()}, action.Handlers{
+		lifecycle.ReleaseLog: action.ReportOutcome(func(context.Context) error {
 			r.log.Release(txid)
 			r.releasedTxid.Store(uint64(txid))
 			return nil

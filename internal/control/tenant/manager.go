@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,6 +20,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/base/timeslice"
 	"bilberry.dev/bilberry/internal/base/vfs"
+	"bilberry.dev/bilberry/internal/control/action"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/control/packcache"
@@ -69,23 +69,19 @@ type Options struct {
 
 // Manager holds the tenants of one stream epoch.
 type Manager struct {
-	host       *host
-	loaded     atomic.Bool
-	rebalancer *rebalancer
-	// evacuation starts the task that keeps a drained node empty.
-	evacuation sync.Once
+	host   *host
+	loaded atomic.Bool
 }
 
 // Start returns a Manager that loads the stream's tenants in the background. previous is the closed Manager of the last epoch, or nil.
 func Start(ctx context.Context, options Options, previous *Manager) *Manager {
 	shared := newHost(ctx, options)
 	shared.inherited.entries = collectManifests(previous)
-	manager := &Manager{host: shared, rebalancer: &rebalancer{host: shared}}
+	manager := &Manager{host: shared}
 	shared.tasks.Go(manager.loadAll)
 	shared.tasks.Go(newMaintenance(shared).maintainTenants)
 	shared.tasks.Go(shared.reclaimLog)
-	shared.tasks.Go(manager.rebalancer.runRounds)
-	shared.tasks.Go(shared.maintainStandbys)
+	shared.transfers.Start()
 	return manager
 }
 
@@ -101,7 +97,7 @@ func (m *Manager) Close() {
 func (m *Manager) closeTenants() {
 	for _, executor := range m.host.registry.listExecutors() {
 		if tenant := executor.getTenant(); tenant != nil {
-			tenant.close(errStopped)
+			tenant.close(action.ErrStopped)
 		}
 		executor.local.Close()
 	}
@@ -143,9 +139,7 @@ func (m *Manager) reconcileTenants(ctx context.Context, ids iter.Seq[chain.Tenan
 	var group errgroup.Group
 	group.SetLimit(loadConcurrency)
 	for id := range ids {
-		group.Go(func() error {
-			return m.host.withExecutor(id, func(current *executor) error { return current.reconcile(ctx, cluster.ClaimRequest{}) })
-		})
+		group.Go(func() error { return m.host.ReconcileTenant(ctx, id) })
 	}
 	_ = group.Wait() // The lifecycle retries each failure, and reports it then.
 }

@@ -12,7 +12,9 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/progress"
+	"bilberry.dev/bilberry/internal/control/action"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
+	"bilberry.dev/bilberry/internal/control/transfer"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
@@ -38,9 +40,9 @@ func (n naming) bindName(ctx context.Context, bind bindFunc) (lifecycle.Event, e
 		return lifecycle.Event{Kind: lifecycle.NameTaken}, err
 	case failure.IsDamage(err):
 		slog.Error("the name of a tenant refers to a tenant whose manifest is damaged", "tenant_id", tenant.id, "error", err)
-		return lifecycle.Event{Kind: lifecycle.BackupDamaged}, markOutcomeUnknown(err)
+		return lifecycle.Event{Kind: lifecycle.BackupDamaged}, action.MarkOutcomeUnknown(err)
 	default:
-		return classifyError(err)
+		return action.ClassifyError(err)
 	}
 }
 
@@ -61,11 +63,11 @@ func (n naming) recordName(ctx context.Context) error {
 func clearPendingName(ctx context.Context, tenant *Tenant, pending manifest.PendingName) (holderErr, _ error) {
 	sourcePeriod, err := tenant.readSourceRetention(ctx, pending)
 	if err != nil {
-		return nil, markPartialEffect(err)
+		return nil, action.MarkPartialEffect(err)
 	}
 	var recording errgroup.Group
 	recording.Go(func() error { return recordHolder(context.WithoutCancel(ctx), tenant) })
-	err = markPartialEffect(tenant.commitChange(func(next *manifest.Manifest) error {
+	err = action.MarkPartialEffect(tenant.commitChange(func(next *manifest.Manifest) error {
 		if next.PendingName == nil || next.PendingName.DeletedAt != pending.DeletedAt {
 			return nil
 		}
@@ -130,7 +132,7 @@ func (t *Tenant) repairListings(ctx context.Context) {
 
 func (n naming) markDeleted(context.Context) error {
 	tenant := n.executor.getTenant()
-	return markPartialEffect(tenant.commitChange(func(next *manifest.Manifest) error {
+	return action.MarkPartialEffect(tenant.commitChange(func(next *manifest.Manifest) error {
 		// The retention stays, unlike that of a refused creation, because this one may have been acknowledged.
 		if isCreation := next.PendingName != nil && next.PendingName.DeletedAt == 0; isCreation {
 			next.IsCreationAborted = true
@@ -153,8 +155,8 @@ func (t *Tenant) setDeletedAt(next *manifest.Manifest) error {
 func (n naming) checkName(ctx context.Context, tenant *Tenant, bound chain.TenantID) (isRepaired bool, err error) {
 	defer tenant.repairListings(ctx)
 	defer tenant.storeLoadBound(ctx)
-	if bound != tenant.id || !n.executor.getState().HoldsName() {
-		err = tenant.runTask(ctx, lifecycle.NameCheckRequested, handlers{
+	if bound != tenant.id || !n.executor.GetState().HoldsName() {
+		err = tenant.runTask(ctx, lifecycle.NameCheckRequested, action.Handlers{
 			lifecycle.BindName: func(ctx context.Context) (lifecycle.Event, error) {
 				result, err := n.bindName(ctx, n.bindIfStillLive)
 				isRepaired = err == nil && bound != tenant.id
@@ -162,10 +164,10 @@ func (n naming) checkName(ctx context.Context, tenant *Tenant, bound chain.Tenan
 			},
 		})
 		if err != nil {
-			return false, ignoreRefusal(err)
+			return false, action.IgnoreRefusal(err)
 		}
 	}
-	if n.executor.getState().HoldsName() {
+	if n.executor.GetState().HoldsName() {
 		_ = recordHolder(ctx, tenant)
 	}
 	return isRepaired, nil
@@ -190,4 +192,16 @@ func (n naming) bindLoadedTenant(ctx context.Context, store objectstore.Store, n
 		return catalog.BindNameIfNewest(ctx, store, name, id)
 	}
 	return catalog.BindName(ctx, store, name, id)
+}
+
+// keepNameIfStoreFails returns bind for a tenant whose former owner held its name. The next audit checks the binding.
+func keepNameIfStoreFails(bind bindFunc) bindFunc {
+	return func(ctx context.Context, store objectstore.Store, name string, id chain.TenantID) error {
+		ctx, cancel := context.WithTimeout(ctx, transfer.ArrivalReadTimeout)
+		defer cancel()
+		if err := bind(ctx, store, name, id); !action.IsStoreFailure(err) {
+			return err
+		}
+		return nil
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"bilberry.dev/bilberry/internal/backup/compaction"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/action"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/localcopy"
 	"bilberry.dev/bilberry/internal/format/segment"
@@ -75,23 +76,23 @@ func (m *Manager) acceptOffer(ctx context.Context, request offerRequest) (isMovi
 	if err != nil {
 		return false, err
 	}
-	tenant.executor.hydration.addPeer(request.Node)
+	tenant.executor.hydration.AddPeer(request.Node)
 	if history := request.History; history != nil {
 		read := func(after, through chain.Txid) chain.Records {
 			return selectRecords(segmentstore.ReadRecords(ctx, m.host.Store, tenant.id, *history), after, through)
 		}
 		err := tenant.getBackup().RepairHistory(ctx, history.FirstTxid-1, history.Last.Txid, read)
 		if err != nil && !failure.IsDamage(err) {
-			return false, markTransient(err)
+			return false, action.MarkTransient(err)
 		}
 	}
 	if err := tenant.repairWithCopy(ctx, request); !failure.IsDamage(err) {
-		return false, markTransient(err)
+		return false, action.MarkTransient(err)
 	}
 	if isMoving, err = leadsToHead(ctx, tenant, request.Database); isMoving {
 		// The move preempts the caller's cleanup, so it cannot run within this call.
 		m.host.tasks.Go(func(ctx context.Context) {
-			if err := tenant.Move(ctx, request.Node); err != nil {
+			if err := m.host.transfers.Move(ctx, transferSource{tenant}, request.Node); err != nil {
 				slog.Warn("moving a tenant to the node that has its database failed", "tenant", tenant.name, "error", err)
 			}
 		})

@@ -7,6 +7,7 @@ import (
 	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/resource"
+	"bilberry.dev/bilberry/internal/control/action"
 	"bilberry.dev/bilberry/internal/control/localcopy"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 	"bilberry.dev/bilberry/internal/sqlite/pastsql"
@@ -21,7 +22,7 @@ func (t *Tenant) OpenPastSession(ctx context.Context, point chain.Point) (*engin
 	// A point that is still open may have expired. Only its resolution tells that from an uncertain timestamp.
 	if restore.CheckRetained(t.getBackup().Manifest(), point) != nil {
 		if _, err := t.resolvePoint(ctx, t.host.Store, point); err != nil {
-			return nil, markTransient(err)
+			return nil, action.MarkTransient(err)
 		}
 	}
 	key := pastsql.Key{Owner: t.share, Tenant: t.id, Point: point.String(), Opener: t.getBackup()}
@@ -48,13 +49,13 @@ func (t *Tenant) openPastDatabase(ctx context.Context, point chain.Point) (*past
 	shared.tasks.Go(func(context.Context) { reader.PrefetchPoint(ctx, point, options) })
 	position, err := t.resolvePoint(objectstore.WithUrgentReads(ctx), limits.PastSQLStore, point)
 	if err != nil {
-		return nil, markTransient(err)
+		return nil, action.MarkTransient(err)
 	}
 	options.Slots = limits.SelectRestoreSlots(int64(position.PageCount) * int64(reader.Manifest().PageSize))
 	// The point may have been published after reader was made.
 	pages, err := t.getBackup().NewReaderOf(limits.PastSQLStore).OpenPages(ctx, position, options)
 	if err != nil {
-		return nil, markTransient(err)
+		return nil, action.MarkTransient(err)
 	}
 	// The pages need no owner, but a fenced one may not know that the token was revoked.
 	confirmOwnership := func(ctx context.Context) error { return commitGate{t}.Confirm(ctx, 0, false) }

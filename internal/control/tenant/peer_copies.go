@@ -7,6 +7,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/action"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/localcopy"
 	"bilberry.dev/bilberry/internal/control/peer"
@@ -36,9 +37,9 @@ func (m *Manager) awaitHydration(ctx context.Context, request hydrationRequest) 
 	ctx, cancel := context.WithTimeout(ctx, hydrationWaitTimeout)
 	defer cancel()
 	hydration := &tenant.executor.hydration
-	hydration.addPeer(request.Node)
+	hydration.AddPeer(request.Node)
 	if err = hydration.waitUntilDone(ctx); err != nil {
-		err = cmp.Or(hydration.getDamage(), err)
+		err = cmp.Or(hydration.GetDamage(), err)
 	}
 	return struct{}{}, err
 }
@@ -68,7 +69,7 @@ func (m *Manager) servePages(
 ) (response localcopy.PageResponse, err error) {
 	ctx, end, ok := m.host.tasks.Begin(ctx)
 	if !ok {
-		return response, errStopped
+		return response, action.ErrStopped
 	}
 	defer end()
 	err = m.host.withExecutor(request.Tenant, func(holder *executor) (err error) {

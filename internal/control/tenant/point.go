@@ -11,6 +11,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/base/vfs"
+	"bilberry.dev/bilberry/internal/control/action"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
@@ -90,7 +91,7 @@ func (t *Tenant) restorePosition(ctx context.Context, position chain.Position, o
 	if failure.IsDamage(err) || len(result.Damaged) > 0 {
 		t.reportReadDamage(err, result.Damaged...)
 	}
-	return markTransient(err)
+	return action.MarkTransient(err)
 }
 
 // RestoreToFile restores point into an unlinked file, which the caller closes.

@@ -8,8 +8,10 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/action"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
+	"bilberry.dev/bilberry/internal/control/transfer"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
@@ -27,7 +29,7 @@ type reconciliation struct {
 	current *catalog.Verified
 	hadCopy bool
 	// claim is set while current names an abandoned stream.
-	claim *claim
+	claim *transfer.Claim
 	// isClaimRefused is set if the last inspection skipped the claim because this node is draining.
 	isClaimRefused bool
 	// bind is how Load found that the name must be bound.
@@ -38,18 +40,18 @@ type reconciliation struct {
 // It fails for a request that this node refuses, so that the caller tries another node.
 func (e *executor) reconcile(ctx context.Context, request cluster.ClaimRequest) error {
 	task := &reconciliation{executor: e, request: request}
-	err := ignoreRefusal(e.runTask(ctx, lifecycle.Event{Kind: lifecycle.ReconcileRequested}, nil, task.listHandlers()))
+	err := action.IgnoreRefusal(e.runTask(ctx, lifecycle.Event{Kind: lifecycle.ReconcileRequested}, nil, task.listHandlers()))
 	if err == nil && request.Tenant == e.id && task.isClaimRefused {
-		return e.host.newDrainingError(failure.Conflict)
+		return action.NewDrainingError(failure.Conflict, e.host.Config.NodeID)
 	}
 	return err
 }
 
-// runCleanup is reconcile in the background. The lifecycle schedules it again for as long as it is needed.
-func runCleanup(ctx context.Context, shared *host, id chain.TenantID) {
-	err := shared.withExecutor(id, func(current *executor) error {
+// CleanUpTenant is reconcile in the background. The lifecycle schedules it again for as long as it is needed.
+func (h *host) CleanUpTenant(ctx context.Context, id chain.TenantID) {
+	err := h.withExecutor(id, func(current *executor) error {
 		task := &reconciliation{executor: current}
-		return ignoreRefusal(current.runTask(ctx, lifecycle.Event{Kind: lifecycle.CleanupRequested}, nil,
+		return action.IgnoreRefusal(current.runTask(ctx, lifecycle.Event{Kind: lifecycle.CleanupRequested}, nil,
 			task.listHandlers()))
 	})
 	if err != nil && !errors.Is(err, context.Canceled) && failure.CodeOf(err) != failure.NotBackedUp {
@@ -57,17 +59,17 @@ func runCleanup(ctx context.Context, shared *host, id chain.TenantID) {
 	}
 }
 
-func (r *reconciliation) listHandlers() handlers {
+func (r *reconciliation) listHandlers() action.Handlers {
 	shared, id, names := r.executor.host, r.executor.id, naming{executor: r.executor}
-	return handlers{
+	return action.Handlers{
 		lifecycle.Inspect:       r.inspectTenant,
 		lifecycle.FenceCreation: r.fenceCreation,
-		lifecycle.DiscardObjects: reportOutcome(func(ctx context.Context) error {
+		lifecycle.DiscardObjects: action.ReportOutcome(func(ctx context.Context) error {
 			_, err := shared.Backups.Discard(ctx, id)
 			return err
 		}),
 		lifecycle.CopyDatabase: func(ctx context.Context) (lifecycle.Event, error) {
-			return r.claim.copyDatabase(ctx, r.request)
+			return r.claim.CopyDatabase(ctx, r.request)
 		},
 		lifecycle.CommitClaim: func(ctx context.Context) (lifecycle.Event, error) {
 			return r.commitClaim(ctx, true)
@@ -80,15 +82,15 @@ func (r *reconciliation) listHandlers() handlers {
 		lifecycle.BindName: func(ctx context.Context) (lifecycle.Event, error) {
 			return names.bindName(ctx, r.bind)
 		},
-		lifecycle.RecordName:  reportOutcome(names.recordName),
-		lifecycle.MarkDeleted: reportOutcome(names.markDeleted),
+		lifecycle.RecordName:  action.ReportOutcome(names.recordName),
+		lifecycle.MarkDeleted: action.ReportOutcome(names.markDeleted),
 	}
 }
 
 func (r *reconciliation) inspectTenant(ctx context.Context) (lifecycle.Event, error) {
 	result, err := r.inspectManifest(ctx)
 	result.Copy = r.executor.local.findState()
-	if result.Ownership == lifecycle.Foreign && r.executor.isStandbyOf(r.current.Manifest) {
+	if result.Ownership == lifecycle.Foreign && r.executor.target.IsStandbyOf(r.current.Manifest) {
 		result.Copy = lifecycle.CopyStandby
 	}
 	r.hadCopy = r.claim != nil && r.executor.local.HasData()
@@ -97,7 +99,7 @@ func (r *reconciliation) inspectTenant(ctx context.Context) (lifecycle.Event, er
 
 func (r *reconciliation) inspectManifest(ctx context.Context) (lifecycle.Event, error) {
 	shared, id := r.executor.host, r.executor.id
-	current, err := r.executor.healManifest(ctx)
+	current, err := r.executor.target.ReadManifest(ctx, shared.healOrRecreateManifest, shared.replaceLostManifest)
 	if err == nil && current.Manifest.GetState() == manifest.Fence {
 		err = failure.Errorf(failure.ObjectMissing, "the manifest of tenant %s was missing and has been fenced: %w",
 			id, objectstore.ErrNotFound).WithKey(register.CopyKeys(catalog.ManifestKey(id))[0])
@@ -110,15 +112,15 @@ func (r *reconciliation) inspectManifest(ctx context.Context) (lifecycle.Event, 
 		err = shared.checkKnownVersion(current)
 	}
 	if err == nil && current.Manifest.Owner.Stream == shared.Stream.ID() {
-		current, err = r.executor.local.applyOwnLoss(ctx, current)
+		current, err = r.executor.target.ApplyOwnLoss(ctx, current)
 	}
 	if err != nil {
-		return classifyError(err)
+		return action.ClassifyError(err)
 	}
 	r.current, r.claim = current, nil
 	result := lifecycle.Event{
 		Kind: lifecycle.Inspected, Ownership: lifecycle.Loading,
-		Existence: convertExistence(current.Manifest), Protection: convertProtection(current.Manifest),
+		Existence: convertExistence(current.Manifest), Protection: action.GetProtection(current.Manifest),
 	}
 	if current.Manifest.Owner.Stream == shared.Stream.ID() {
 		return result, nil
@@ -127,8 +129,8 @@ func (r *reconciliation) inspectManifest(ctx context.Context) (lifecycle.Event, 
 		result.Ownership = lifecycle.Foreign
 		return result, nil
 	}
-	if r.claim, err = prepareClaim(ctx, r.executor.local, current); err != nil {
-		return classifyError(err)
+	if r.claim, err = r.executor.target.PrepareClaim(ctx, current); err != nil {
+		return action.ClassifyError(err)
 	}
 	if result.Ownership = lifecycle.Foreign; r.claim != nil {
 		result.Ownership = lifecycle.Abandoned
@@ -143,7 +145,7 @@ func (r *reconciliation) mayClaim() bool {
 	if !shared.isDraining() {
 		return true
 	}
-	state := r.executor.getState()
+	state := r.executor.GetState()
 	state.Task, state.Awaited = lifecycle.NoTask, ""
 	hasFailedClaim := state.Ownership == lifecycle.Abandoned && state.Copy == lifecycle.CopyAbsent
 	isAttached := shared.Stream.Index().Tenants[r.executor.id].Attached
@@ -166,14 +168,14 @@ func (r *reconciliation) inspectWithoutManifest(ctx context.Context, missingErr 
 	result := lifecycle.Event{Kind: lifecycle.Inspected}
 	isUnfinished, err := r.executor.local.isCreationUnfinished(ctx)
 	if err != nil {
-		return classifyError(err)
+		return action.ClassifyError(err)
 	}
 	if isUnfinished {
 		result.Existence = lifecycle.Creating
 	} else if r.executor.local.findState() == lifecycle.CopyAbsent {
 		// A failed inspection is retried, and leaves the tenant in the index, where a restart or failover finds it.
 		if mayOwn, err := r.executor.local.mayOwnCreatedTenant(ctx); err != nil || mayOwn {
-			return classifyError(cmp.Or(err, missingErr))
+			return action.ClassifyError(cmp.Or(err, missingErr))
 		}
 	}
 	return result, missingErr
@@ -186,31 +188,31 @@ func (r *reconciliation) fenceCreation(ctx context.Context) (lifecycle.Event, er
 		err = failure.Errorf(failure.Unavailable, "the delayed manifest of tenant %s has just been stored", id)
 		return lifecycle.Event{Kind: lifecycle.Refused}, err
 	}
-	return classifyError(err)
+	return action.ClassifyError(err)
 }
 
 func (r *reconciliation) commitClaim(ctx context.Context, hasDatabase bool) (lifecycle.Event, error) {
-	claimed, err := r.claim.commitClaim(ctx, hasDatabase)
+	claimed, err := r.claim.CommitClaim(ctx, hasDatabase)
 	if errors.Is(err, register.ErrConflict) {
 		return lifecycle.Event{Kind: lifecycle.Refused}, err
 	}
 	if err == nil {
 		r.current = claimed
 	}
-	return classifyError(err)
+	return action.ClassifyError(err)
 }
 
 func (r *reconciliation) loadTenant(ctx context.Context) (lifecycle.Event, error) {
-	handoff := r.executor.arrival.Swap(nil).getCommitted()
-	task := &load{executor: r.executor, current: r.current, mayBeUndeleted: r.claim != nil && r.claim.wasDetached}
+	wasNameHeld := r.executor.target.EndArrival(r.current.Manifest.Owner)
+	task := &load{executor: r.executor, current: r.current, mayBeUndeleted: r.claim != nil && r.claim.WasDetached}
 	result, err := task.loadTenant(ctx)
 	r.executor.host.fileFailures.recordAttempt(r.executor.id, err)
 	if err != nil {
-		return classifyError(err)
+		return action.ClassifyError(err)
 	}
 	if r.bind = (naming{executor: r.executor}).bindLoadedTenant; task.mayBeUndeleted {
 		r.bind = catalog.RebindName
-	} else if handoff != nil && handoff.holdsName && handoff.manifest.Manifest.Owner == r.current.Manifest.Owner {
+	} else if wasNameHeld {
 		r.bind = keepNameIfStoreFails(r.bind)
 	}
 	if tenant := r.executor.getTenant(); result.Name != lifecycle.NamePending && task.current.Manifest.DependsOnSource() {
@@ -218,7 +220,7 @@ func (r *reconciliation) loadTenant(ctx context.Context) (lifecycle.Event, error
 	}
 	// A claim that reuses files does not read the backup, whose damage may be why no other node has claimed the tenant.
 	if r.claim != nil && r.hadCopy {
-		r.claim.scheduleVerification(r.executor.getTenant())
+		scheduleVerification(r.executor.getTenant(), r.claim)
 	}
 	return result, nil
 }
@@ -228,7 +230,7 @@ func (r *reconciliation) loadTenant(ctx context.Context) (lifecycle.Event, error
 func (r *reconciliation) pinSource(ctx context.Context) (lifecycle.Event, error) {
 	current := r.current.Manifest
 	if !current.DependsOnSource() {
-		return classifyError(nil)
+		return action.ClassifyError(nil)
 	}
 	shared, first := r.executor.host, current.Generations[0]
 	source, err := catalog.ReadVerified(ctx, shared.Store, first.Parent.Tenant)

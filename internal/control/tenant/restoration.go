@@ -11,7 +11,9 @@ import (
 	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/action"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
+	"bilberry.dev/bilberry/internal/control/transfer"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 	"bilberry.dev/bilberry/internal/store/catalog"
@@ -56,7 +58,7 @@ type targetResolver func(context.Context) (*restore.Reader, chain.Position, erro
 func (t *Tenant) restoreFrom(
 	ctx context.Context, resolve targetResolver,
 ) (restored chain.Position, undoTxid chain.Txid, err error) {
-	task := &restoration{detachment: detachment{tenant: t}, target: restoreTarget{tenant: t}, isUndeletion: t.Deleted()}
+	task := &restoration{Detachment: t.newDetachment(), tenant: t, target: restoreTarget{tenant: t}, isUndeletion: t.Deleted()}
 	// A running task refuses deletions and moves, so the wait for an unpublished point precedes it.
 	if task.target.reader, task.target.position, err = resolve(ctx); err != nil {
 		return restored, 0, err
@@ -65,7 +67,7 @@ func (t *Tenant) restoreFrom(
 		return restored, 0, err
 	}
 	if !t.restores.tryBeginRestore() {
-		return restored, 0, failure.Errorf(failure.Conflict, "tenant %q: %w", t.name, refusalError(lifecycle.TaskRunning))
+		return restored, 0, failure.Errorf(failure.Conflict, "tenant %q: %w", t.name, action.RefusalError(lifecycle.TaskRunning))
 	}
 	defer t.restores.endRestore()
 	names := naming{executor: t.executor}
@@ -73,25 +75,26 @@ func (t *Tenant) restoreFrom(
 		defer t.startNameMarkerUpdate()
 	}
 	defer task.close()
-	err = t.runTask(ctx, lifecycle.RestoreRequested, handlers{
-		lifecycle.ReadTarget:      reportOutcome(task.readTarget),
-		lifecycle.Detach:          reportOutcome(task.detach),
+	err = t.runTask(ctx, lifecycle.RestoreRequested, action.Handlers{
+		lifecycle.ReadTarget:      action.ReportOutcome(task.readTarget),
+		lifecycle.Detach:          action.ReportOutcome(task.Detach),
 		lifecycle.BeginUndeletion: task.beginUndeletion,
 		lifecycle.BindName: func(ctx context.Context) (lifecycle.Event, error) {
 			return names.bindName(ctx, task.rebindName)
 		},
-		lifecycle.Reattach:          reportOutcome(task.reattach),
-		lifecycle.PreserveState:     reportOutcome(task.preserveState),
+		lifecycle.Reattach:          action.ReportOutcome(task.Reattach),
+		lifecycle.PreserveState:     action.ReportOutcome(task.preserveState),
 		lifecycle.OverwriteDatabase: task.overwriteDatabase,
-		lifecycle.RecordName:        reportOutcome(names.recordName),
-		lifecycle.MarkDeleted:       reportOutcome(names.markDeleted),
+		lifecycle.RecordName:        action.ReportOutcome(names.recordName),
+		lifecycle.MarkDeleted:       action.ReportOutcome(names.markDeleted),
 	})
 	return task.target.position, task.undoTxid, err
 }
 
 // restoration is an in-place restore.
 type restoration struct {
-	detachment
+	*transfer.Detachment
+	tenant *Tenant
 	target restoreTarget
 	// isUndeletion is set if the tenant was deleted when the request arrived.
 	isUndeletion bool
@@ -151,18 +154,18 @@ func (r *restoration) beginUndeletion(context.Context) (lifecycle.Event, error) 
 		}
 		if next.DeletedAt != 0 {
 			r.tenant.previousDeletedAt.Store(int64(next.DeletedAt))
-			next.PendingName, next.DeletedAt = &manifest.PendingName{Txid: r.end.Start.Txid, DeletedAt: next.DeletedAt}, 0
+			next.PendingName, next.DeletedAt = &manifest.PendingName{Txid: r.GetEnd().Txid, DeletedAt: next.DeletedAt}, 0
 		}
 		return nil
 	})
 	if failure.CodeOf(err) == failure.PointExpired {
 		return lifecycle.Event{Kind: lifecycle.Refused}, err
 	}
-	return classifyError(markPartialEffect(err))
+	return action.ClassifyError(action.MarkPartialEffect(err))
 }
 
 func (r *restoration) rebindName(_ context.Context, store objectstore.Store, name string, id chain.TenantID) error {
-	return r.tenant.host.retryUntilDefinite(func(ctx context.Context) error {
+	return action.RetryUntilDefinite(r.tenant.host.tasks.Context(), func(ctx context.Context) error {
 		return catalog.RebindName(ctx, store, name, id)
 	})
 }
@@ -233,13 +236,13 @@ func (r *restoration) overwriteDatabase(ctx context.Context) (lifecycle.Event, e
 	ownership.RecordStart(r.undoTxid)
 	switch after, err := r.replacement.Commit(ctx); {
 	case errors.Is(err, pagestore.ErrClosed):
-		return classifyError(markOutcomeUnknown(err))
+		return action.ClassifyError(action.MarkOutcomeUnknown(err))
 	case err != nil:
 		return lifecycle.Event{Kind: lifecycle.Refused}, err
 	default:
 		if err = (commitGate{r.tenant}).Confirm(ctx, after.Txid, true); err == nil {
 			ownership.RecordConfirmedTxid(after.Txid)
 		}
-		return classifyError(err)
+		return action.ClassifyError(err)
 	}
 }

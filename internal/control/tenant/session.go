@@ -8,6 +8,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/action"
 	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/control/localcopy"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
@@ -78,7 +79,7 @@ func (t *Tenant) Export(ctx context.Context) (ExportView, error) {
 		err = view.fetchAbsentPages(ctx)
 	}
 	if err != nil {
-		return ExportView{}, errors.Join(markTransient(err), view.Close())
+		return ExportView{}, errors.Join(action.MarkTransient(err), view.Close())
 	}
 	return ExportView{view}, nil
 }
@@ -90,7 +91,7 @@ func (g commitGate) AdmitWrite(ctx context.Context, isDeletion bool) error {
 	if g.requests.isReadOnly() {
 		return g.requests.newPausedError()
 	}
-	if err := g.executor.hydration.getDamage(); err != nil {
+	if err := g.executor.hydration.GetDamage(); err != nil {
 		return err // No restore could give back a commit on such files.
 	}
 	if isDeletion {

@@ -54,7 +54,7 @@ func (s *storedSpace) measureFile(tenant *Tenant) (fileBytes int64, isKnown bool
 	if pages := tenant.database.getOpenPages(); pages != nil {
 		return pages.MeasureFileSize(), true
 	}
-	if tenant.executor.getState().Copy == lifecycle.CopyAbsent {
+	if tenant.executor.GetState().Copy == lifecycle.CopyAbsent {
 		return 0, true
 	}
 	s.mutex.Lock()

@@ -34,7 +34,7 @@ func (s source) OpenSnapshotView(ctx context.Context, generationID string) (back
 	view, err := s.database.openView(ctx, func(pages *pagestore.Store) (*pagestore.View, error) {
 		return pages.OpenSnapshotView(generationID)
 	})
-	s.executor.hydration.startIfNeeded() // A fork that has just stopped sharing has no view.
+	s.executor.hydration.StartIfNeeded() // A fork that has just stopped sharing has no view.
 	if errors.Is(err, fs.ErrNotExist) && s.getBackup() != nil {
 		// A rebuild retires the view with its files.
 		if generation := s.getBackup().Manifest().FindGeneration(generationID); generation != nil {

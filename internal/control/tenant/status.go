@@ -40,11 +40,11 @@ func (t *Tenant) LocalStatus() adminapi.TenantStatus {
 	commitTxid, deletedAt := t.log.DurableTxid(), current.DeletedAt
 	if current.PendingName != nil {
 		deletedAt = current.PendingName.DeletedAt
-	} else if deletedAt == 0 && t.executor.getState().Existence == lifecycle.Undeleting {
+	} else if deletedAt == 0 && t.executor.GetState().Existence == lifecycle.Undeleting {
 		// The manifest can show the last write of an undeletion long before its task ends and admits SQL.
 		deletedAt = chain.Time(t.previousDeletedAt.Load())
 	}
-	copyState := t.executor.getState().Copy
+	copyState := t.executor.GetState().Copy
 	lacksFiles := copyState == lifecycle.CopyAbsent || current.Protection() == manifest.Unrepairable && copyState != lifecycle.CopyComplete
 	return adminapi.TenantStatus{
 		Name:                 t.name,
@@ -58,7 +58,7 @@ func (t *Tenant) LocalStatus() adminapi.TenantStatus {
 		Restorable:           adminapi.NewRanges(state.Restorable),
 		Lost:                 adminapi.NewRanges(state.Lost),
 		VerifiedAt:           adminapi.NewOptionalTime(state.VerifiedAt),
-		Protected:            state.Protected && t.executor.getState().Name != lifecycle.NameDisplaced,
+		Protected:            state.Protected && t.executor.GetState().Name != lifecycle.NameDisplaced,
 		Hydrated:             t.executor.local.IsHydrated() && !current.IsShared() && !lacksFiles,
 		Standby:              current.Standby,
 		SnapshotPendingSince: adminapi.NewOptionalTime(state.SnapshotPendingSince),

@@ -10,6 +10,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/progress"
 	"bilberry.dev/bilberry/internal/base/resource"
+	"bilberry.dev/bilberry/internal/control/action"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/log/nodelog"
@@ -63,23 +64,12 @@ func (t *Tenant) ID() chain.TenantID { return t.id }
 func (t *Tenant) getBackup() *backup.Tenant { return t.backup.Load() }
 
 func (t *Tenant) getProtection() lifecycle.Protection {
-	return convertProtection(t.getBackup().Manifest())
-}
-
-func convertProtection(current *manifest.Manifest) lifecycle.Protection {
-	switch current.Protection() {
-	case manifest.Protected:
-		return lifecycle.Protected
-	case manifest.Unrepairable:
-		return lifecycle.Unrepairable
-	default:
-		return lifecycle.Repairing
-	}
+	return action.GetProtection(t.getBackup().Manifest())
 }
 
 // Deleted reports whether the tenant is deleted, or has lost its name to another.
 func (t *Tenant) Deleted() bool {
-	switch state := t.executor.getState(); state.Existence {
+	switch state := t.executor.GetState(); state.Existence {
 	case lifecycle.Deleted, lifecycle.Undeleting, lifecycle.Expired:
 		return true
 	default:
@@ -94,7 +84,7 @@ func (t *Tenant) IsOpen() bool { return t.database.isOpen() }
 func (t *Tenant) Tokens() manifest.Tokens { return t.getBackup().Manifest().Tokens }
 
 // runTask runs the task that request starts, unless t has been unloaded.
-func (t *Tenant) runTask(ctx context.Context, request lifecycle.EventKind, available handlers) error {
+func (t *Tenant) runTask(ctx context.Context, request lifecycle.EventKind, available action.Handlers) error {
 	return t.host.withExecutor(t.id, func(current *executor) error {
 		event := lifecycle.Event{Kind: request}
 		if request == lifecycle.MoveRequested {
@@ -107,7 +97,7 @@ func (t *Tenant) runTask(ctx context.Context, request lifecycle.EventKind, avail
 // commitChange applies the idempotent change to the manifest. Whether requests
 // may resume depends on the outcome, so it retries until that is known.
 func (t *Tenant) commitChange(change func(*manifest.Manifest) error) error {
-	return t.host.retryUntilDefinite(func(ctx context.Context) error { return t.getBackup().Update(ctx, change) })
+	return action.RetryUntilDefinite(t.host.tasks.Context(), func(ctx context.Context) error { return t.getBackup().Update(ctx, change) })
 }
 
 // publishTail publishes the tenant's log entries so far, or fails once the stream stalls.
@@ -128,18 +118,7 @@ func (t *Tenant) verifyBackup(ctx context.Context) (lifecycle.Event, error) {
 	if err == nil {
 		err = t.getBackup().ProveRestorable(ctx, head)
 	}
-	return classifyVerification(err, t.getProtection())
-}
-
-func classifyVerification(err error, protection lifecycle.Protection) (lifecycle.Event, error) {
-	switch {
-	case err == nil:
-		return lifecycle.Event{Kind: lifecycle.BackupVerified, Protection: protection}, nil
-	case failure.IsDamage(err):
-		return lifecycle.Event{Kind: lifecycle.BackupDamaged, Protection: protection}, err
-	default:
-		return classifyError(err)
-	}
+	return action.ClassifyVerification(err, t.getProtection())
 }
 
 // close ends the tenant's requests and jobs. Later requests fail with cause.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"sync"
 
+	"bilberry.dev/bilberry/internal/control/action"
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 )
 
@@ -26,7 +27,7 @@ type ExportView struct{ View }
 
 // ReadPages implements chain.PageSource.
 func (v ExportView) ReadPages(ctx context.Context, firstPage uint32, buffer []byte) error {
-	return markTransient(v.View.ReadPages(ctx, firstPage, buffer))
+	return action.MarkTransient(v.View.ReadPages(ctx, firstPage, buffer))
 }
 
 // fetchAbsentPages reads every page, which makes the files keep those that they lacked.

@@ -1,4 +1,4 @@
-package tenant
+package transfer
 
 import (
 	"context"
@@ -17,34 +17,34 @@ import (
 	"bilberry.dev/bilberry/internal/store/catalog"
 )
 
-// applyOwnLoss is applyAcceptedLoss for a manifest that names this node's stream.
-func (c *localCopy) applyOwnLoss(ctx context.Context, current *catalog.Verified) (*catalog.Verified, error) {
-	tail, epoch := c.host.Stream.Tail(c.id), current.Manifest.Owner.Epoch
+// ApplyOwnLoss is applyAcceptedLoss for a manifest that names this node's stream.
+func (t *Target) ApplyOwnLoss(ctx context.Context, current *catalog.Verified) (*catalog.Verified, error) {
+	tail, epoch := t.service.Stream.Tail(t.id), current.Manifest.Owner.Epoch
 	if tail.OwnershipEpoch != epoch {
-		tail = stream.Tail{Loss: c.host.Stream.Loss()}
+		tail = stream.Tail{Loss: t.service.Stream.Loss()}
 	}
 	// An attachment in this stream epoch began after every loss, even if it is not published yet.
-	if restore.FindPendingLoss(current.Manifest, tail) == nil || c.getLog().OwnershipEpoch() == epoch {
+	if restore.FindPendingLoss(current.Manifest, tail) == nil || t.getLog().OwnershipEpoch() == epoch {
 		return current, nil
 	}
-	return c.applyAcceptedLoss(ctx, current)
+	return t.applyAcceptedLoss(ctx, current)
 }
 
 // applyAcceptedLoss commits the gap that a loss of the owner's stream requires, unless current has it.
 // That stream is this node's or is abandoned. One manifest change does it all, so a crash leaves it undone or done.
-func (c *localCopy) applyAcceptedLoss(ctx context.Context, current *catalog.Verified) (*catalog.Verified, error) {
-	store, previous := c.host.Store, current.Manifest
-	tail, err := stream.ReadTail(ctx, store, previous.Owner.Stream, c.id, previous.Owner.Epoch)
+func (t *Target) applyAcceptedLoss(ctx context.Context, current *catalog.Verified) (*catalog.Verified, error) {
+	store, previous := t.service.Store, current.Manifest
+	tail, err := stream.ReadTail(ctx, store, previous.Owner.Stream, t.id, previous.Owner.Epoch)
 	loss := restore.FindPendingLoss(previous, tail)
 	if err != nil || loss == nil || previous.IsTombstone() {
 		return current, err
 	}
 	head := previous.FindHead(tail.GetEnd())
-	survivor, err := c.findSurvivor(ctx, restore.NewReader(store, previous, &tail), head.Position)
+	survivor, err := t.findSurvivor(ctx, restore.NewReader(store, previous, &tail), head.Position)
 	if err != nil {
 		return nil, fmt.Errorf("find the last surviving state of tenant %q: %w", previous.Name, err)
 	}
-	next, now := previous.Clone(), c.host.Clock.Now()
+	next, now := previous.Clone(), t.service.Clock.Now()
 	gap := manifest.NewGap(survivor, head, loss.EndTime, loss.Slot.Key(previous.Owner.Stream))
 	gap.RecordPublication(previous, head)
 	next.AddGap(gap, loss.Slot.Epoch, generation.NewID(now), now)
@@ -61,16 +61,16 @@ func (c *localCopy) applyAcceptedLoss(ctx context.Context, current *catalog.Veri
 }
 
 // findSurvivor returns head if the store or the local copy leads to it, or else the last state that the store does.
-func (c *localCopy) findSurvivor(ctx context.Context, reader *restore.Reader, head chain.Position) (chain.Position, error) {
+func (t *Target) findSurvivor(ctx context.Context, reader *restore.Reader, head chain.Position) (chain.Position, error) {
 	readable, err := reader.FindLastReadable(ctx, head)
 	if err != nil || readable == head {
 		return readable, err
 	}
 	role := localcopy.NewRole(reader)
 	role.NeedsEveryPage = true
-	c.ReclaimLog()
-	defer c.Close()
-	pages, err := c.Advance(ctx, head, role)
+	t.files.ReclaimLog()
+	defer t.files.Close()
+	pages, err := t.files.Advance(ctx, head, role)
 	if err == nil {
 		err = errors.Join(pages.Checkpoint(ctx), pages.Verify(ctx))
 	}

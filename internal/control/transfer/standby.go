@@ -1,4 +1,4 @@
-package tenant
+package transfer
 
 import (
 	"context"
@@ -6,6 +6,7 @@ import (
 	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/action"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/control/localcopy"
 	"bilberry.dev/bilberry/internal/control/peer"
@@ -36,19 +37,20 @@ type followResponse struct {
 
 // followTenant is the first step of a move that may never come. Without another, the files stay for standbyPeriod,
 // and then for as long as the manifest names this node.
-func (m *Manager) followTenant(ctx context.Context, request followRequest) (response followResponse, err error) {
-	err = m.host.withExecutor(request.Tenant, func(standby *executor) error {
+func (s *Service) followTenant(ctx context.Context, request followRequest) (response followResponse, err error) {
+	err = s.Host.WithExecutor(request.Tenant, func(executor Executor) error {
+		standby := executor.GetTarget()
 		// A refusal is no task, which would postpone the cleanup.
-		if err := standby.checkMayFollow(request.SizeBytes); err != nil {
+		if err := standby.checkMayFollow(executor.GetState(), request.SizeBytes); err != nil {
 			return err
 		}
-		return standby.runTask(ctx, lifecycle.Event{Kind: lifecycle.CopyRequested}, nil, handlers{
-			lifecycle.CopyDatabase: reportOutcome(func(ctx context.Context) (err error) {
-				if err = standby.checkMayFollow(request.SizeBytes); err == nil {
+		return executor.RunTask(ctx, lifecycle.CopyRequested, action.Handlers{
+			lifecycle.CopyDatabase: action.ReportOutcome(func(ctx context.Context) (err error) {
+				if err = standby.checkMayFollow(executor.GetState(), request.SizeBytes); err == nil {
 					response.IsAtHead, err = standby.advanceStandby(ctx, request)
 				}
 				if err == nil && !response.IsAtHead {
-					if pages, openErr := standby.local.OpenStandby(); openErr == nil {
+					if pages, openErr := standby.files.OpenStandby(); openErr == nil {
 						response.AbsentCount = pages.GetHydration().AbsentCount
 					}
 				}
@@ -60,63 +62,63 @@ func (m *Manager) followTenant(ctx context.Context, request followRequest) (resp
 }
 
 // mayKeepStandby is true in spite of refused work that would not fit without the standbys either, and may be retried forever.
-func (e *executor) mayKeepStandby() bool {
-	return !e.host.isDraining() && !e.host.writes.NeedsDiskSpace(func() (totalBytes int64) {
-		for _, other := range e.host.registry.listExecutors() {
-			if other == e || other.getState().Copy == lifecycle.CopyStandby {
-				totalBytes += 2 * other.standbyBytes.Load() // Its journal and undo images take space too.
+func (t *Target) mayKeepStandby() bool {
+	return !t.service.isDraining() && !t.service.Writes.NeedsDiskSpace(func() (totalBytes int64) {
+		for _, other := range t.service.Host.ListExecutors() {
+			if other.GetTarget() == t || other.GetState().Copy == lifecycle.CopyStandby {
+				totalBytes += 2 * other.GetTarget().standbyBytes.Load() // Its journal and undo images take space too.
 			}
 		}
 		return totalBytes
 	})
 }
 
-// isStandbyOf reports whether this node keeps its files as the standby that current names.
-func (e *executor) isStandbyOf(current *manifest.Manifest) bool {
-	return current.Standby == e.host.Config.NodeID && e.local.IsStandby() && e.mayKeepStandby()
+// IsStandbyOf reports whether this node keeps its files as the standby that current names.
+func (t *Target) IsStandbyOf(current *manifest.Manifest) bool {
+	return current.Standby == t.service.Config.NodeID && t.files.IsStandby() && t.mayKeepStandby()
 }
 
-func (e *executor) checkMayFollow(sizeBytes int64) error {
-	state, usage := e.getState(), e.host.Resources.Disk.GetUsage()
+func (t *Target) checkMayFollow(state lifecycle.State, sizeBytes int64) error {
+	usage := t.service.Disk.GetUsage()
 	isNew := state.Copy != lifecycle.CopyStandby
-	e.standbyBytes.Store(sizeBytes)
+	t.standbyBytes.Store(sizeBytes)
 	switch {
-	case !e.mayKeepStandby(), isNew && usage.Reserved+sizeBytes > usage.Capacity/2:
+	case !t.mayKeepStandby(), isNew && usage.Reserved+sizeBytes > usage.Capacity/2:
 		return failure.Errorf(failure.Conflict, "node %s is draining, or has no space for a standby of %d bytes",
-			e.host.Config.NodeID, sizeBytes)
-	case state.Ownership == lifecycle.Incoming, isNew && !e.local.IsAbsent():
+			t.service.Config.NodeID, sizeBytes)
+	case state.Ownership == lifecycle.Incoming, isNew && !t.files.IsAbsent():
 		return failure.Errorf(failure.Unavailable, "node %s has not retired its earlier copy of tenant %s",
-			e.host.Config.NodeID, e.id)
+			t.service.Config.NodeID, t.id)
 	}
 	return nil
 }
 
-func (e *executor) advanceStandby(ctx context.Context, request followRequest) (isAtHead bool, err error) {
-	local := e.local
+func (t *Target) advanceStandby(ctx context.Context, request followRequest) (isAtHead bool, err error) {
+	local := t.files
 	if request.IsIdle && local.IsStandby() && local.IsHydrated() && !local.HasOpenViews() {
 		return true, local.CheckpointAndClose(ctx)
 	}
-	defer e.hydration.startIfNeeded()
+	defer t.hydration.StartIfNeeded()
 	// A replay would fetch its pages one at a time, so it waits for the hydration.
 	// A step of a move may have passed request.Head, and going back would download the database again.
 	pages, err := local.OpenStandby()
 	if err == nil && (!pages.IsHydrated() || pages.Position().Txid > request.Head.Txid) {
-		return false, e.hydration.getDamage()
+		return false, t.hydration.GetDamage()
 	}
-	stored, err := catalog.ReadManifest(ctx, e.host.Store, e.id)
+	stored, err := catalog.ReadManifest(ctx, t.service.Store, t.id)
 	if err != nil {
 		return false, err
 	}
 	// A delayed request must not end an attachment that the manifest confirms.
 	owner := stored.Manifest.Owner
-	if owner.Stream.Node == e.host.Config.NodeID || owner.Epoch != request.Tail.OwnershipEpoch {
-		return false, failure.Errorf(failure.Unavailable, "the owner of tenant %s has changed", e.id)
+	if owner.Stream.Node == t.service.Config.NodeID || owner.Epoch != request.Tail.OwnershipEpoch {
+		return false, failure.Errorf(failure.Unavailable, "the owner of tenant %s has changed", t.id)
 	}
-	if err := local.leaveStream(ctx); err != nil {
+	if err := t.leaveStream(ctx); err != nil {
 		return false, err
 	}
 	local.RetireLog()
-	reader := restore.NewReader(e.host.Store, stored.Manifest, &request.Tail)
+	reader := restore.NewReader(t.service.Store, stored.Manifest, &request.Tail)
 	_, err = local.Advance(ctx, request.Head, localcopy.NewRole(reader))
 	return local.IsHydrated(), err
 }

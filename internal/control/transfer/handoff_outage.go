@@ -1,4 +1,4 @@
-package tenant
+package transfer
 
 import (
 	"bytes"
@@ -9,11 +9,11 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/action"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/peer"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
-	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
 // The calls from the source of a move to its target that keep the tenant reachable if either loses the store.
@@ -24,8 +24,8 @@ const (
 	openCommittedMethod   peer.Method[openCommittedRequest, struct{}] = "open-committed"
 )
 
-// arrivalReadTimeout bounds each store read of a load for which the former owner's word can be used instead.
-const arrivalReadTimeout = time.Second
+// ArrivalReadTimeout bounds each store read of a load for which the former owner's word can be used instead.
+const ArrivalReadTimeout = time.Second
 
 type commitHandoffRequest struct {
 	attachRequest
@@ -45,13 +45,13 @@ type openCommittedRequest struct {
 
 // delegateHandoff implements detachedChange.delegate. Reads resume at the detached position meanwhile.
 func (h *handoff) delegateHandoff(ctx context.Context, previous *catalog.Verified) error {
-	tenant, request := h.tenant, attachRequest{h.tenant.id, h.owner}
-	tenant.requests.allowReads(func(ctx context.Context) error {
-		_, err := cluster.Call(ctx, tenant.host.Membership, h.node, confirmUnloadedMethod, request)
+	tenant, request := h.tenant, attachRequest{h.tenant.ID(), h.owner}
+	tenant.AllowReads(func(ctx context.Context) error {
+		_, err := cluster.Call(ctx, h.service.Membership, h.node, confirmUnloadedMethod, request)
 		return err
 	})
-	_, err := cluster.Call(ctx, tenant.host.Membership, h.node, commitHandoffMethod, commitHandoffRequest{
-		request, tenant.host.computePlacedUntil(h.holdTime), previous.EncodeCopy(), tenant.host.Stream.ListUncertainTimes(tenant.id),
+	_, err := cluster.Call(ctx, h.service.Membership, h.node, commitHandoffMethod, commitHandoffRequest{
+		request, h.service.computePlacedUntil(h.holdTime), previous.EncodeCopy(), h.service.Stream.ListUncertainTimes(tenant.ID()),
 	})
 	return err
 }
@@ -59,18 +59,18 @@ func (h *handoff) delegateHandoff(ctx context.Context, previous *catalog.Verifie
 // commitOverLostManifest commits a handoff whose manifest the store has lost during the swap. Neither node would rewrite it
 // later. The manifest in memory is current while this node is not fenced and the target has not loaded the tenant.
 func (h *handoff) commitOverLostManifest(ctx context.Context, change *detachedChange) error {
-	shared, previous := h.tenant.host, h.tenant.getBackup().GetStoredManifest()
+	service, previous := h.service, h.tenant.GetBackup().GetStoredManifest()
 	next := previous.Manifest.Clone()
-	next.AddUncertainTimes(shared.Stream.ListUncertainTimes(h.tenant.id))
+	next.AddUncertainTimes(service.Stream.ListUncertainTimes(h.tenant.ID()))
 	err := change.change(next)
 	if err == nil {
-		err = shared.Leader.ConfirmOwnership(ctx)
+		err = service.Leader.ConfirmOwnership(ctx)
 	}
 	if err == nil {
-		_, err = cluster.Call(ctx, shared.Membership, h.node, confirmUnloadedMethod, attachRequest{h.tenant.id, h.owner})
+		_, err = cluster.Call(ctx, service.Membership, h.node, confirmUnloadedMethod, attachRequest{h.tenant.ID(), h.owner})
 	}
 	if err == nil {
-		_, err = catalog.RecreateManifest(ctx, shared.Store, previous, next)
+		_, err = catalog.RecreateManifest(ctx, service.Store, previous, next)
 	}
 	return err
 }
@@ -78,13 +78,13 @@ func (h *handoff) commitOverLostManifest(ctx context.Context, change *detachedCh
 // openTarget follows the commit of the handoff. If it fails, the first request opens the tenant.
 func (h *handoff) openTarget(ctx context.Context) {
 	tenant := h.tenant
-	if committed := tenant.getBackup().GetStoredManifest(); committed.Manifest.Owner == h.owner {
-		request := openCommittedRequest{tenant.id, committed.EncodeCopy(), h.holdsName}
-		if _, err := cluster.Call(ctx, tenant.host.Membership, h.node, openCommittedMethod, request); err == nil {
+	if committed := tenant.GetBackup().GetStoredManifest(); committed.Manifest.Owner == h.owner {
+		request := openCommittedRequest{tenant.ID(), committed.EncodeCopy(), h.holdsName}
+		if _, err := cluster.Call(ctx, h.service.Membership, h.node, openCommittedMethod, request); err == nil {
 			return
 		}
 	}
-	_, _ = cluster.Call(ctx, tenant.host.Membership, h.node, openMethod, tenant.id)
+	_, _ = cluster.Call(ctx, h.service.Membership, h.node, openMethod, tenant.ID())
 }
 
 // arrival is a handoff to this incarnation, from its attachment until the first attempt to load the tenant.
@@ -101,9 +101,9 @@ type committedHandoff struct {
 }
 
 // findArrival returns nil unless the tenant id is arriving with the ownership owner.
-func (h *host) findArrival(id chain.TenantID, owner manifest.Ownership) (found *arrival) {
-	_ = h.withExecutor(id, func(target *executor) error {
-		if current := target.arrival.Load(); current != nil && current.owner == owner {
+func (s *Service) findArrival(id chain.TenantID, owner manifest.Ownership) (found *arrival) {
+	_ = s.Host.WithExecutor(id, func(executor Executor) error {
+		if current := executor.GetTarget().arrival.Load(); current != nil && current.owner == owner {
 			found = current
 		}
 		return nil
@@ -111,20 +111,20 @@ func (h *host) findArrival(id chain.TenantID, owner manifest.Ownership) (found *
 	return found
 }
 
-func (m *Manager) confirmUnloaded(ctx context.Context, request attachRequest) (struct{}, error) {
-	if m.host.findArrival(request.Tenant, request.Owner) == nil {
-		return struct{}{}, failure.Errorf(failure.Unavailable, "node %s may have loaded tenant %s", m.host.Config.NodeID, request.Tenant)
+func (s *Service) confirmUnloaded(ctx context.Context, request attachRequest) (struct{}, error) {
+	if s.findArrival(request.Tenant, request.Owner) == nil {
+		return struct{}{}, failure.Errorf(failure.Unavailable, "node %s may have loaded tenant %s", s.Config.NodeID, request.Tenant)
 	}
-	return struct{}{}, m.host.Leader.ConfirmOwnership(ctx)
+	return struct{}{}, s.Leader.ConfirmOwnership(ctx)
 }
 
 // commitHandoff has the effect that a delayed write of the source would have, since it replaces only the same manifest.
-func (m *Manager) commitHandoff(ctx context.Context, request commitHandoffRequest) (struct{}, error) {
+func (s *Service) commitHandoff(ctx context.Context, request commitHandoffRequest) (struct{}, error) {
 	previous, err := catalog.DecodeHandoff(request.Tenant, request.Previous)
 	if err != nil {
 		return struct{}{}, err
 	}
-	current, err := m.host.rereadManifest(ctx, previous)
+	current, err := s.rereadManifest(ctx, previous)
 	if err != nil {
 		return struct{}{}, err
 	}
@@ -132,27 +132,27 @@ func (m *Manager) commitHandoff(ctx context.Context, request commitHandoffReques
 	case owner == request.Owner:
 	case owner.Epoch >= request.Owner.Epoch:
 		err = failure.Errorf(failure.NotOwner, "tenant %s is in ownership epoch %d of stream %s", request.Tenant, owner.Epoch, owner.Stream)
-	case request.Owner.Stream != m.host.Stream.ID() || !bytes.Equal(current.EncodeCopy(), request.Previous):
+	case request.Owner.Stream != s.Stream.ID() || !bytes.Equal(current.EncodeCopy(), request.Previous):
 		err = failure.Errorf(failure.Conflict, "the manifest of tenant %s or its target has changed since its handoff was sent", request.Tenant)
 	default:
 		next := current.Manifest.Clone()
-		setOwner(next, request.Owner)
+		SetOwner(next, request.Owner)
 		next.PlacedUntil = request.PlacedUntil
 		next.AddUncertainTimes(request.UncertainTimes)
-		_, err = m.host.swapAsOwner(ctx, current, next)
+		_, err = s.SwapAsOwner(ctx, current, next)
 	}
 	return struct{}{}, err
 }
 
-func (m *Manager) openCommitted(ctx context.Context, request openCommittedRequest) (struct{}, error) {
+func (s *Service) openCommitted(ctx context.Context, request openCommittedRequest) (struct{}, error) {
 	committed, err := catalog.DecodeHandoff(request.Tenant, request.Manifest)
 	if err != nil {
 		return struct{}{}, err
 	}
-	if current := m.host.findArrival(request.Tenant, committed.Manifest.Owner); current != nil {
+	if current := s.findArrival(request.Tenant, committed.Manifest.Owner); current != nil {
 		current.committed.Store(&committedHandoff{committed, request.HoldsName})
 	}
-	return m.openAfterMove(ctx, request.Tenant)
+	return s.openAfterMove(ctx, request.Tenant)
 }
 
 // getCommitted returns nil for a nil arrival too.
@@ -163,44 +163,39 @@ func (a *arrival) getCommitted() *committedHandoff {
 	return a.committed.Load()
 }
 
-// healManifest returns the stored manifest, or that of a committed handoff to this incarnation if the store fails or has lost it.
-func (e *executor) healManifest(ctx context.Context) (current *catalog.Verified, err error) {
-	if handoff := e.arrival.Load().getCommitted(); handoff != nil {
-		readCtx, cancel := context.WithTimeout(ctx, arrivalReadTimeout)
+// ReadManifest returns the result of readStored. After a committed handoff to this epoch it returns that manifest if
+// the store fails, and has replaceLost write it again if the store has lost it.
+func (t *Target) ReadManifest(
+	ctx context.Context, readStored func(context.Context, chain.TenantID) (*catalog.Verified, error),
+	replaceLost func(ctx context.Context, last *catalog.Verified, damage error) (*catalog.Verified, error),
+) (current *catalog.Verified, err error) {
+	if handoff := t.arrival.Load().getCommitted(); handoff != nil {
+		readCtx, cancel := context.WithTimeout(ctx, ArrivalReadTimeout)
 		defer cancel()
-		current, err = e.host.rereadManifest(readCtx, handoff.manifest)
+		current, err = t.service.rereadManifest(readCtx, handoff.manifest)
 	} else {
-		current, err = e.host.healOrRecreateManifest(ctx, e.id)
+		current, err = readStored(ctx, t.id)
 	}
-	if handoff := e.arrival.Load().getCommitted(); handoff != nil && isStoreFailure(err) && ctx.Err() == nil {
+	if handoff := t.arrival.Load().getCommitted(); handoff != nil && action.IsStoreFailure(err) && ctx.Err() == nil {
 		return handoff.manifest, nil
 	} else if handoff != nil && failure.IsDamage(err) {
-		return e.host.replaceLostManifest(ctx, handoff.manifest, err)
+		return replaceLost(ctx, handoff.manifest, err)
 	}
 	return current, err
+}
+
+// EndArrival precedes each attempt to load the tenant. It reports whether a former owner
+// that held the tenant's name has stated that it committed the handoff to owner.
+func (t *Target) EndArrival(owner manifest.Ownership) (wasNameHeld bool) {
+	handoff := t.arrival.Swap(nil).getCommitted()
+	return handoff != nil && handoff.holdsName && handoff.manifest.Manifest.Owner == owner
 }
 
 // rereadManifest is catalog.ReadVerifiedForSwap, in fewer round trips if the store has known or a later version.
-func (h *host) rereadManifest(ctx context.Context, known *catalog.Verified) (*catalog.Verified, error) {
-	current, outdated, err := catalog.RereadForSwap(ctx, h.Store, known)
+func (s *Service) rereadManifest(ctx context.Context, known *catalog.Verified) (*catalog.Verified, error) {
+	current, outdated, err := catalog.RereadForSwap(ctx, s.Store, known)
 	if outdated != nil {
-		return catalog.ReadVerifiedForSwap(ctx, h.Store, known.Manifest.Tenant)
+		return catalog.ReadVerifiedForSwap(ctx, s.Store, known.Manifest.Tenant)
 	}
 	return current, err
-}
-
-// keepNameIfStoreFails returns bind for a tenant whose former owner held its name. The next audit checks the binding.
-func keepNameIfStoreFails(bind bindFunc) bindFunc {
-	return func(ctx context.Context, store objectstore.Store, name string, id chain.TenantID) error {
-		ctx, cancel := context.WithTimeout(ctx, arrivalReadTimeout)
-		defer cancel()
-		if err := bind(ctx, store, name, id); !isStoreFailure(err) {
-			return err
-		}
-		return nil
-	}
-}
-
-func isStoreFailure(err error) bool {
-	return failure.CodeOf(markOutcomeUnknown(err)) == failure.OutcomeUnknown
 }

@@ -1,4 +1,4 @@
-package tenant
+package transfer
 
 import (
 	"cmp"
@@ -59,7 +59,8 @@ func (d *standbyDemand) observeTenant(settings *config.Config, now time.Time, tx
 
 // standbyLink is the owner's side of a tenant's standby. One goroutine at a time uses it.
 type standbyLink struct {
-	tenant    *Tenant
+	service   *Service
+	tenant    Tenant
 	demand    standbyDemand
 	isRunning atomic.Bool
 
@@ -75,15 +76,15 @@ type standbyLink struct {
 }
 
 // maintainStandbys gives each busy or large tenant a standby, and keeps that close to current.
-func (h *host) maintainStandbys(ctx context.Context) {
-	var links map[*Tenant]*standbyLink
+func (s *Service) maintainStandbys(ctx context.Context) {
+	var links map[Tenant]*standbyLink
 	for range task.Repeat(ctx, "standby selection", followInterval) {
 		previous, now := links, time.Now()
-		links = make(map[*Tenant]*standbyLink, len(previous))
-		for _, tenant := range h.registry.listTenants() {
+		links = make(map[Tenant]*standbyLink, len(previous))
+		for _, tenant := range s.Host.ListTenants() {
 			link := previous[tenant]
 			if link == nil {
-				link = newStandbyLink(tenant, now)
+				link = s.newStandbyLink(tenant, now)
 			}
 			links[tenant] = link
 			link.startStepIfDue(now)
@@ -91,11 +92,11 @@ func (h *host) maintainStandbys(ctx context.Context) {
 	}
 }
 
-func newStandbyLink(tenant *Tenant, now time.Time) *standbyLink {
+func (s *Service) newStandbyLink(tenant Tenant, now time.Time) *standbyLink {
 	// The first search waits, so that after a failover the owners are hydrated before any new standby.
-	link := &standbyLink{tenant: tenant, respondedAt: now, selectedAt: now}
-	link.demand = standbyDemand{windowStart: now, windowTxid: tenant.log.Head().Txid}
-	if tenant.getBackup().Manifest().Standby != "" {
+	link := &standbyLink{service: s, tenant: tenant, respondedAt: now, selectedAt: now}
+	link.demand = standbyDemand{windowStart: now, windowTxid: tenant.GetLog().Head().Txid}
+	if tenant.GetBackup().Manifest().Standby != "" {
 		link.demand.neededAt = now // An earlier owner or process has measured the load.
 	}
 	return link
@@ -103,16 +104,16 @@ func newStandbyLink(tenant *Tenant, now time.Time) *standbyLink {
 
 func (l *standbyLink) startStepIfDue(now time.Time) {
 	tenant := l.tenant
-	current, head := tenant.getBackup().Manifest(), tenant.log.Head()
+	current, head := tenant.GetBackup().Manifest(), tenant.GetLog().Head()
 	sizeBytes := int64(head.PageCount) * int64(current.PageSize)
-	isNeeded := l.demand.observeTenant(tenant.host.Config, now, head.Txid, sizeBytes) &&
+	isNeeded := l.demand.observeTenant(l.service.Config, now, head.Txid, sizeBytes) &&
 		!current.IsDeleted() && !current.IsShared()
 	// Until the owner is hydrated and the backup repaired, the standby may be needed in the state that it has.
-	isSettled := tenant.executor.local.IsHydrated() && current.Protection() == manifest.Protected
+	isSettled := tenant.IsHydrated() && current.Protection() == manifest.Protected
 	if !isSettled || (!isNeeded && current.Standby == "") || l.isRunning.Swap(true) {
 		return
 	}
-	tenant.host.tasks.Go(func(ctx context.Context) {
+	l.service.Tasks.Go(func(ctx context.Context) {
 		defer l.isRunning.Store(false)
 		var err error
 		if isNeeded {
@@ -121,7 +122,7 @@ func (l *standbyLink) startStepIfDue(now time.Time) {
 			err = l.recordStandby(ctx, "")
 		}
 		if err != nil && ctx.Err() == nil {
-			slog.Info("a tenant's standby is not current", "tenant", tenant.name, "error", err)
+			slog.Info("a tenant's standby is not current", "tenant", tenant.GetName(), "error", err)
 		}
 	})
 }
@@ -134,17 +135,17 @@ func (l *standbyLink) advanceStandby(ctx context.Context, node string, sizeBytes
 			return err
 		}
 	}
-	head, _ := l.tenant.getBackup().StoredHead()
-	request := followRequest{Tenant: l.tenant.id, Head: head, IsIdle: !isNew && head == l.reached, SizeBytes: sizeBytes}
+	head, _ := l.tenant.GetBackup().StoredHead()
+	request := followRequest{Tenant: l.tenant.ID(), Head: head, IsIdle: !isNew && head == l.reached, SizeBytes: sizeBytes}
 	if request.IsIdle && time.Since(l.respondedAt) < idleFollowInterval {
 		return nil
 	}
-	request.Tail = l.tenant.host.Stream.Tail(l.tenant.id)
-	response, err := cluster.Call(ctx, l.tenant.host.Membership, node, followMethod, request)
+	request.Tail = l.service.Stream.Tail(l.tenant.ID())
+	response, err := cluster.Call(ctx, l.service.Membership, node, followMethod, request)
 	if l.reached = (chain.Position{}); err == nil && response.IsAtHead {
 		l.reached = head
 	}
-	if err == nil && (isNew || response.AbsentCount == 0 || response.AbsentCount != l.absentCount) || !l.tenant.host.IsStoreHealthy() {
+	if err == nil && (isNew || response.AbsentCount == 0 || response.AbsentCount != l.absentCount) || !l.service.IsStoreHealthy() {
 		l.absentCount, l.progressedAt = response.AbsentCount, time.Now()
 	}
 	switch {
@@ -156,7 +157,7 @@ func (l *standbyLink) advanceStandby(ctx context.Context, node string, sizeBytes
 		l.respondedAt, l.failedNodes = time.Now(), nil
 		return l.recordStandby(ctx, node)
 	case failure.IsDamage(err):
-		l.tenant.getBackup().ReportRestoreDamage(err)
+		l.tenant.GetBackup().ReportRestoreDamage(err)
 		return errors.Join(err, l.recordStandby(ctx, ""))
 	case isNew, failure.CodeOf(err) == failure.Conflict, time.Since(l.respondedAt) > standbyFailureTimeout:
 		l.failedNodes = append(l.failedNodes, node)
@@ -171,7 +172,7 @@ func (l *standbyLink) selectNode(ctx context.Context) (selected string, err erro
 		return "", nil
 	}
 	l.selectedAt = time.Now()
-	membership := l.tenant.host.Membership
+	membership := l.service.Membership
 	self := membership.Self()
 	for excluded := append([]string{self.Node}, l.failedNodes...); len(excluded) <= maxStandbyCandidates; {
 		var candidate cluster.Record
@@ -190,10 +191,10 @@ func (l *standbyLink) selectNode(ctx context.Context) (selected string, err erro
 }
 
 func (l *standbyLink) recordStandby(ctx context.Context, node string) error {
-	if l.tenant.getBackup().Manifest().Standby == node {
+	if l.tenant.GetBackup().Manifest().Standby == node {
 		return nil
 	}
-	return l.tenant.getBackup().Update(ctx, func(next *manifest.Manifest) error {
+	return l.tenant.GetBackup().Update(ctx, func(next *manifest.Manifest) error {
 		if !next.IsTombstone() {
 			next.Standby = node
 		}

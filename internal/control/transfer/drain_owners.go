@@ -1,4 +1,4 @@
-package tenant
+package transfer
 
 import (
 	"cmp"
@@ -20,7 +20,7 @@ const (
 // ownerCheck ends a drain that waits for another node's tenant whose failover is blocked.
 // Only an owner can state that it no longer needs this node's copy.
 type ownerCheck struct {
-	host        *host
+	service     *Service
 	checkedAt   time.Time
 	silentSince map[string]time.Time // by node
 }
@@ -35,19 +35,19 @@ func (c *ownerCheck) checkOwners(ctx context.Context, tenants []chain.TenantID) 
 	previous := c.silentSince
 	c.checkedAt, c.silentSince = time.Now(), map[string]time.Time{}
 	for _, id := range tenants {
-		current, err := catalog.ReadManifest(ctx, c.host.Store, id)
+		current, err := catalog.ReadManifest(ctx, c.service.Store, id)
 		if err != nil {
 			continue
 		}
 		owner := current.Manifest.Owner.Stream.Node
-		if _, err = c.host.Membership.Probe(ctx, owner, ownerCheckTimeout); err == nil || ctx.Err() != nil {
+		if _, err = c.service.Membership.Probe(ctx, owner, ownerCheckTimeout); err == nil || ctx.Err() != nil {
 			continue
 		}
 		c.silentSince[owner] = cmp.Or(previous[owner], c.checkedAt)
-		if time.Since(c.silentSince[owner]) > c.host.Config.FailoverTimeout+silentOwnerTimeout {
+		if time.Since(c.silentSince[owner]) > c.service.Config.FailoverTimeout+silentOwnerTimeout {
 			return failure.Errorf(failure.Unavailable,
 				"node %s keeps its copy of tenant %q until its owner, node %s, answers or has failed over; drain it again then: %v",
-				c.host.Config.NodeID, current.Manifest.Name, owner, err)
+				c.service.Config.NodeID, current.Manifest.Name, owner, err)
 		}
 	}
 	return nil

@@ -1,4 +1,4 @@
-package tenant
+package transfer
 
 import (
 	"bytes"
@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
@@ -24,30 +23,30 @@ const (
 )
 
 // Place is Move for an operator, whose choice of node rebalancing leaves alone.
-func (t *Tenant) Place(ctx context.Context, node string) error {
-	if err := t.moveAndHold(ctx, node, operatorHoldTime); err != nil || node != t.host.Config.NodeID {
+func (s *Service) Place(ctx context.Context, tenant Tenant, node string) error {
+	if err := s.moveAndHold(ctx, tenant, node, operatorHoldTime); err != nil || node != s.Config.NodeID {
 		return err
 	}
-	return t.getBackup().Update(ctx, func(next *manifest.Manifest) error {
-		next.PlacedUntil = t.host.computePlacedUntil(operatorHoldTime)
+	return tenant.GetBackup().Update(ctx, func(next *manifest.Manifest) error {
+		next.PlacedUntil = s.computePlacedUntil(operatorHoldTime)
 		return nil
 	})
 }
 
-func (h *host) computePlacedUntil(holdTime time.Duration) chain.Time {
+func (s *Service) computePlacedUntil(holdTime time.Duration) chain.Time {
 	if holdTime == 0 {
 		return 0
 	}
-	return h.Clock.Now().Add(holdTime)
+	return s.Clock.Now().Add(holdTime)
 }
 
 // rebalancer measures the node, and performs the moves that package rebalance decides.
 type rebalancer struct {
-	host  *host
-	usage atomic.Pointer[rebalance.Usage]
-
-	state     rebalance.State
-	samples   map[*Tenant]*tenantSample
+	service *Service
+	state   rebalance.State
+	// tenants has the keys of samples.
+	tenants   map[chain.TenantID]Tenant
+	samples   map[Tenant]*tenantSample
 	sampledAt time.Time
 }
 
@@ -59,17 +58,17 @@ type tenantSample struct {
 }
 
 // GetUsage returns the node's last measurement, or nil before the first.
-func (m *Manager) GetUsage() *rebalance.Usage { return m.rebalancer.usage.Load() }
+func (s *Service) GetUsage() *rebalance.Usage { return s.usage.Load() }
 
 func (r *rebalancer) runRounds(ctx context.Context) {
 	for range task.Repeat(ctx, "rebalancing", rebalance.Interval) {
 		observed := r.observeNode()
-		r.usage.Store(&observed.Usage)
-		if !r.host.Config.Rebalance || r.host.isDraining() {
+		r.service.usage.Store(&observed.Usage)
+		if !r.service.Config.Rebalance || r.service.isDraining() {
 			continue
 		}
 		if slices.ContainsFunc(observed.Tenants, func(tenant rebalance.Tenant) bool { return tenant.IsMovable }) {
-			observed.Targets = r.host.Membership.SampleTargets(ctx, r.state.Target)
+			observed.Targets = r.service.Membership.SampleTargets(ctx, r.state.Target)
 		}
 		var moves []rebalance.Move
 		moves, r.state = rebalance.Plan(r.state, observed)
@@ -82,12 +81,12 @@ func (r *rebalancer) runRounds(ctx context.Context) {
 }
 
 func (r *rebalancer) performMove(ctx context.Context, move rebalance.Move) {
-	tenant := r.host.registry.findByID(move.Tenant)
-	if r.samples[tenant] == nil {
+	tenant := r.tenants[move.Tenant]
+	if !tenant.GetState().IsServed() {
 		return
 	}
-	logger := slog.With("tenant", tenant.name, "to_node", move.Node, "reason", move.Reason)
-	if err := tenant.moveAndHold(ctx, move.Node, rebalanceHoldTime); err == nil {
+	logger := slog.With("tenant", tenant.GetName(), "to_node", move.Node, "reason", move.Reason)
+	if err := r.service.moveAndHold(ctx, tenant, move.Node, rebalanceHoldTime); err == nil {
 		logger.Info("rebalanced a tenant")
 	} else if ctx.Err() == nil {
 		logger.Warn("rebalancing a tenant failed", "error", err)
@@ -96,18 +95,18 @@ func (r *rebalancer) performMove(ctx context.Context, move rebalance.Move) {
 }
 
 func (r *rebalancer) observeNode() rebalance.Observation {
-	disk := r.host.Resources.Disk.GetUsage()
-	observed := rebalance.Observation{IsStoreHealthy: r.host.IsStoreHealthy(), Usage: rebalance.Usage{
-		FreeBytes: max(0, disk.Capacity-disk.Reserved), SyncLatency: r.host.MeasureSyncLatency(),
+	disk := r.service.Disk.GetUsage()
+	observed := rebalance.Observation{IsStoreHealthy: r.service.IsStoreHealthy(), Usage: rebalance.Usage{
+		FreeBytes: max(0, disk.Capacity-disk.Reserved), SyncLatency: r.service.MeasureSyncLatency(),
 		IsDiskSlow: r.state.IsDiskSlow(),
 	}}
 	previous, elapsedSeconds := r.samples, time.Since(r.sampledAt).Seconds()
-	r.samples, r.sampledAt = map[*Tenant]*tenantSample{}, time.Now()
-	for _, tenant := range slices.DeleteFunc(r.host.registry.listTenants(), (*Tenant).Deleted) {
-		sample := &tenantSample{txid: tenant.log.Head().Txid, logBytes: tenant.log.TotalSize()}
+	r.tenants, r.samples, r.sampledAt = map[chain.TenantID]Tenant{}, map[Tenant]*tenantSample{}, time.Now()
+	for _, tenant := range slices.DeleteFunc(r.service.Host.ListTenants(), Tenant.IsDeleted) {
+		sample := &tenantSample{txid: tenant.GetLog().Head().Txid, logBytes: tenant.GetLog().TotalSize()}
 		before := cmp.Or(previous[tenant], sample)
-		r.samples[tenant], sample.moveFailedAt = sample, before.moveFailedAt
-		described := describeForRebalancing(tenant)
+		r.tenants[tenant.ID()], r.samples[tenant], sample.moveFailedAt = tenant, sample, before.moveFailedAt
+		described := r.describeTenant(tenant)
 		described.CommitsPerSecond = float64(sample.txid-before.txid) / elapsedSeconds
 		described.BytesPerSecond = float64(sample.logBytes-before.logBytes) / elapsedSeconds
 		described.IsMovable = described.IsMovable && time.Since(sample.moveFailedAt) > moveRetryDelay
@@ -119,24 +118,15 @@ func (r *rebalancer) observeNode() rebalance.Observation {
 	return observed
 }
 
-func describeForRebalancing(tenant *Tenant) rebalance.Tenant {
-	current := tenant.getBackup().Manifest()
-	isComplete := current.Protection() == manifest.Protected && (current.IsShared() || tenant.executor.local.IsHydrated())
+func (r *rebalancer) describeTenant(tenant Tenant) rebalance.Tenant {
+	current := tenant.GetBackup().Manifest()
+	isComplete := current.Protection() == manifest.Protected && (current.IsShared() || tenant.IsHydrated())
 	described := rebalance.Tenant{
-		ID: tenant.id, Standby: current.Standby, RequestCount: tenant.database.countRunningSessions(),
-		IsMovable: isComplete && current.FindPendingUndoPoint() == nil && current.PlacedUntil < tenant.host.Clock.Now(),
+		ID: tenant.ID(), Standby: current.Standby, RequestCount: tenant.CountRunningSessions(),
+		IsMovable: isComplete && current.FindPendingUndoPoint() == nil && current.PlacedUntil < r.service.Clock.Now(),
 	}
 	if !current.IsShared() {
-		described.SizeBytes = int64(tenant.log.Head().PageCount) * int64(current.PageSize)
+		described.SizeBytes = int64(tenant.GetLog().Head().PageCount) * int64(current.PageSize)
 	}
 	return described
-}
-
-func (d *database) countRunningSessions() int {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if d.engine == nil {
-		return 0
-	}
-	return d.engine.CountRunningSessions()
 }

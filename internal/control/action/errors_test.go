@@ -1,4 +1,4 @@
-package tenant
+package action
 
 import (
 	"context"
@@ -17,17 +17,17 @@ func TestOnlyUncodedInterruptionsBecomeRetryable(t *testing.T) {
 	for cause, expected := range map[error]failure.Code{
 		syscall.ENOSPC:                       failure.BacklogFull,
 		stream.ErrFenced:                     failure.Unavailable,
-		markOutcomeUnknown(context.Canceled): failure.OutcomeUnknown,
+		MarkOutcomeUnknown(context.Canceled): failure.OutcomeUnknown,
 		errors.New("defect"):                 failure.Internal,
 	} {
-		require.Equal(t, expected, failure.CodeOf(markTransient(fmt.Errorf("step: %w", cause))), cause)
+		require.Equal(t, expected, failure.CodeOf(MarkTransient(fmt.Errorf("step: %w", cause))), cause)
 	}
 }
 
 func TestRequestWithAPartialEffectIsNeverRetryable(t *testing.T) {
 	for _, code := range []failure.Code{failure.NotOwner, failure.BacklogFull, failure.Unavailable, failure.Internal} {
-		require.Equal(t, failure.OutcomeUnknown, failure.CodeOf(markPartialEffect(failure.Errorf(code, "cause"))), code)
+		require.Equal(t, failure.OutcomeUnknown, failure.CodeOf(MarkPartialEffect(failure.Errorf(code, "cause"))), code)
 	}
-	require.Equal(t, failure.TenantExists, failure.CodeOf(markPartialEffect(failure.Errorf(failure.TenantExists, "cause"))))
-	require.NoError(t, markPartialEffect(nil))
+	require.Equal(t, failure.TenantExists, failure.CodeOf(MarkPartialEffect(failure.Errorf(failure.TenantExists, "cause"))))
+	require.NoError(t, MarkPartialEffect(nil))
 }

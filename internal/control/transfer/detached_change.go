@@ -1,4 +1,4 @@
-package tenant
+package transfer
 
 import (
 	"context"
@@ -9,6 +9,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/action"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
@@ -22,7 +23,7 @@ const outageDelay = 2 * time.Second
 // In a store outage it is withdrawn if it has not been sent. Once sent, it may take effect at any time,
 // so this node must never accept another write at the tenant's ownership epoch without knowing its outcome.
 type detachedChange struct {
-	tenant *Tenant
+	*Detachment
 	change func(*manifest.Manifest) error
 	// delegate, if not nil, is called repeatedly while the change is sent and the store fails. It asks another node
 	// to apply the change to previous, and returns nil once it is committed, or failure.NotOwner once it never will be.
@@ -34,7 +35,7 @@ type detachedChange struct {
 
 // commit reports Refused if the change has had no effect and never will have one.
 func (c *detachedChange) commit() (lifecycle.Event, error) {
-	ctx, cancel := context.WithCancel(c.tenant.host.tasks.Context())
+	ctx, cancel := context.WithCancel(c.service.Tasks.Context())
 	commitCtx, withdrawal := register.WithWithdrawal(ctx)
 	var watching sync.WaitGroup
 	var isDecided bool
@@ -43,22 +44,22 @@ func (c *detachedChange) commit() (lifecycle.Event, error) {
 		defer cancel()
 		isDecided, decision = c.decideWithoutStore(ctx, withdrawal)
 	})
-	err := retryUntilDefinite(commitCtx, c.attemptChange)
+	err := action.RetryUntilDefinite(commitCtx, c.attemptChange)
 	cancel()
 	watching.Wait()
 	if isDecided && (decision == nil || failure.CodeOf(err) == failure.OutcomeUnknown) {
 		if errors.Is(decision, register.ErrWithdrawn) {
-			c.tenant.getBackup().ForgetUnsentHandoff()
+			c.tenant.GetBackup().ForgetUnsentHandoff()
 			return lifecycle.Event{Kind: lifecycle.Refused}, failure.Errorf(failure.Unavailable,
-				"the store does not answer for the manifest of tenant %q: %w", c.tenant.name, decision)
+				"the store does not answer for the manifest of tenant %q: %w", c.tenant.GetName(), decision)
 		}
 		err = decision
 	}
-	return classifyError(markPartialEffect(err))
+	return action.ClassifyError(action.MarkPartialEffect(err))
 }
 
 func (c *detachedChange) attemptChange(ctx context.Context) error {
-	tenantBackup := c.tenant.getBackup()
+	tenantBackup := c.tenant.GetBackup()
 	err := tenantBackup.Update(ctx, func(next *manifest.Manifest) error {
 		c.previous.Store(tenantBackup.GetStoredManifest())
 		return c.change(next)
@@ -69,8 +70,8 @@ func (c *detachedChange) attemptChange(ctx context.Context) error {
 
 // decideWithoutStore returns once the outcome of the change is decided, or ctx has ended.
 func (c *detachedChange) decideWithoutStore(ctx context.Context, withdrawal *register.Withdrawal) (isDecided bool, _ error) {
-	for delay := outageDelay; contextutil.Sleep(ctx, delay); delay = retryInterval {
-		if c.tenant.host.IsStoreHealthy() && !c.hasFailed.Load() {
+	for delay := outageDelay; contextutil.Sleep(ctx, delay); delay = action.RetryInterval {
+		if c.service.IsStoreHealthy() && !c.hasFailed.Load() {
 			continue
 		}
 		if withdrawal.TryWithdraw() {

@@ -1,4 +1,4 @@
-package tenant
+package transfer
 
 import (
 	"context"
@@ -11,6 +11,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/progress"
+	"bilberry.dev/bilberry/internal/control/action"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/control/peer"
@@ -34,39 +35,41 @@ const (
 
 // Move makes node the tenant's owner. That node catches up from the backup
 // first, so the pause of requests does not depend on the database's size.
-func (t *Tenant) Move(ctx context.Context, node string) error { return t.moveAndHold(ctx, node, 0) }
+func (s *Service) Move(ctx context.Context, tenant Tenant, node string) error {
+	return s.moveAndHold(ctx, tenant, node, 0)
+}
 
 // moveAndHold is Move, after which the tenant is not rebalanced for holdTime.
-func (t *Tenant) moveAndHold(ctx context.Context, node string, holdTime time.Duration) error {
-	if node == t.host.Config.NodeID {
-		return t.confirmServing(ctx)
+func (s *Service) moveAndHold(ctx context.Context, tenant Tenant, node string, holdTime time.Duration) error {
+	if node == s.Config.NodeID {
+		return tenant.ConfirmServing(ctx)
 	}
-	if _, err := t.host.Membership.FindNode(ctx, node); err != nil {
+	if _, err := s.Membership.FindNode(ctx, node); err != nil {
 		return err
 	}
-	defer t.excludeRestores(ctx)()
-	task := &handoff{detachment: detachment{tenant: t}, node: node, holdTime: holdTime}
-	err := t.runTask(ctx, lifecycle.MoveRequested, handlers{
+	task := &handoff{Detachment: s.NewDetachment(tenant), tenant: tenant, node: node, holdTime: holdTime}
+	err := tenant.RunMove(ctx, action.Handlers{
 		lifecycle.VerifyBackup:  task.verifyBackup,
 		lifecycle.CopyToTarget:  task.copyToTarget,
-		lifecycle.Detach:        reportOutcome(task.detach),
-		lifecycle.AttachTarget:  reportOutcome(task.attachTarget),
+		lifecycle.Detach:        action.ReportOutcome(task.Detach),
+		lifecycle.AttachTarget:  action.ReportOutcome(task.attachTarget),
 		lifecycle.CommitHandoff: task.commitHandoff,
-		lifecycle.Reattach:      reportOutcome(task.reattach),
+		lifecycle.Reattach:      action.ReportOutcome(task.Reattach),
 	})
 	if failure.IsDamage(err) {
-		t.getBackup().ReportRestoreDamage(err)
+		tenant.GetBackup().ReportRestoreDamage(err)
 	} else if err == nil {
-		t.host.recordHandoff(t.id, task.owner.Epoch)
+		s.Host.RecordHandoff(tenant.ID(), task.owner.Epoch)
 		task.openTarget(context.WithoutCancel(ctx))
-		t.host.SaveVersions()
+		s.SaveVersions()
 	}
 	return err
 }
 
 // handoff is the owner's side of a move.
 type handoff struct {
-	detachment
+	*Detachment
+	tenant   Tenant
 	node     string
 	holdTime time.Duration
 	// owner is the ownership that the handoff commits.
@@ -76,45 +79,45 @@ type handoff struct {
 }
 
 func (h *handoff) verifyBackup(ctx context.Context) (lifecycle.Event, error) {
-	if h.tenant.getBackup().Manifest().IsTombstone() {
-		return classifyVerification(nil, lifecycle.Protected) // A tombstone retains no point.
+	if h.tenant.GetBackup().Manifest().IsTombstone() {
+		return action.ClassifyVerification(nil, lifecycle.Protected) // A tombstone retains no point.
 	}
-	return h.tenant.verifyBackup(ctx)
+	return h.tenant.VerifyBackup(ctx)
 }
 
 func (h *handoff) copyToTarget(ctx context.Context) (lifecycle.Event, error) {
 	tenant := h.tenant
-	err, isCovered := tenant.publishTail(ctx), true
+	err, isCovered := tenant.PublishTail(ctx), true
 	if err == nil {
-		err = tenant.getBackup().CompleteUndoSnapshots(ctx)
-		if isDiskRefusal(err) && !tenant.database.isOpen() {
+		err = tenant.GetBackup().CompleteUndoSnapshots(ctx)
+		if action.IsDiskRefusal(err) && !tenant.IsOpen() {
 			err = nil // No view can be opened here. The files are retired, as after a failover.
 		}
 	}
 	previousDuration := time.Duration(math.MaxInt64)
 	for round := 0; err == nil && round < maxCatchUpRounds; round++ {
 		isCovered = isCovered && h.coverLog(ctx, coverTimeout)
-		copied, _ := tenant.getBackup().StoredHead()
+		copied, _ := tenant.GetBackup().StoredHead()
 		startTime := time.Now()
-		h.owner.Stream, err = cluster.Call(progress.WithSubscription(ctx), tenant.host.Membership, h.node, h.selectCopyMethod(ctx), tenant.id)
+		h.owner.Stream, err = cluster.Call(progress.WithSubscription(ctx), h.service.Membership, h.node, h.selectCopyMethod(ctx), tenant.ID())
 		// On a slow store no round is short, so the rounds also end once another would not shorten the pause.
 		duration := time.Since(startTime)
 		hasConverged := duration.Seconds() > (1-minCatchUpGain)*previousDuration.Seconds()
-		if duration < caughtUpDuration || hasConverged || tenant.log.Head().Txid == copied.Txid {
+		if duration < caughtUpDuration || hasConverged || tenant.GetLog().Head().Txid == copied.Txid {
 			break
 		}
 		previousDuration = duration
 	}
 	if err == nil {
-		return classifyError(nil)
+		return action.ClassifyError(nil)
 	}
-	return classifyVerification(fmt.Errorf("copy tenant %q to node %s: %w", tenant.name, h.node, err), tenant.getProtection())
+	return action.ClassifyVerification(fmt.Errorf("copy tenant %q to node %s: %w", tenant.GetName(), h.node, err), action.GetProtection(tenant.GetBackup().Manifest()))
 }
 
 // selectCopyMethod lets an idle tenant move before its pages do.
 func (h *handoff) selectCopyMethod(ctx context.Context) peer.Method[chain.TenantID, chain.StreamID] {
-	err := h.tenant.retention.closeIdleDatabase(ctx, lazyMoveIdleDuration)
-	if err == nil && !h.tenant.database.isOpen() {
+	err := h.tenant.CloseIfIdle(ctx, lazyMoveIdleDuration)
+	if err == nil && !h.tenant.IsOpen() {
 		return prepareMethod
 	}
 	return copyMethod
@@ -123,7 +126,7 @@ func (h *handoff) selectCopyMethod(ctx context.Context) peer.Method[chain.Tenant
 // coverLog compacts the published log into verified segments, so that the new owner does not depend on packs
 // whose only other copy is here. A move goes on without that, since this node keeps its log until it is covered.
 func (h *handoff) coverLog(ctx context.Context, timeout time.Duration) (isCovered bool) {
-	tenantBackup := h.tenant.getBackup()
+	tenantBackup := h.tenant.GetBackup()
 	head, _ := tenantBackup.StoredHead()
 	if current := tenantBackup.Manifest(); current.IsTombstone() || current.Compacted.Txid >= head.Txid {
 		return true
@@ -132,7 +135,7 @@ func (h *handoff) coverLog(ctx context.Context, timeout time.Duration) (isCovere
 	defer cancel()
 	// If CoverLog finds damage, its repair continues after ctx has ended.
 	result := make(chan error, 1)
-	h.tenant.host.tasks.Go(func(context.Context) { result <- tenantBackup.CoverLog(ctx, head.Txid) })
+	h.service.Tasks.Go(func(context.Context) { result <- tenantBackup.CoverLog(ctx, head.Txid) })
 	var err error
 	select {
 	case err = <-result:
@@ -140,7 +143,7 @@ func (h *handoff) coverLog(ctx context.Context, timeout time.Duration) (isCovere
 		err = ctx.Err()
 	}
 	if err != nil {
-		slog.Info("a move continues with an uncompacted log", "tenant", h.tenant.name, "error", err)
+		slog.Info("a move continues with an uncompacted log", "tenant", h.tenant.GetName(), "error", err)
 	}
 	return err == nil
 }
@@ -152,24 +155,24 @@ func (h *handoff) attachTarget(ctx context.Context) error {
 	covering.Go(func() { h.coverLog(ctx, pausedCoverTimeout) })
 	attachCtx, cancel := progress.WithStallTimeout(ctx, attachTimeout)
 	defer cancel()
-	progress.ExpectStepDuration(attachCtx, h.tenant.host.Stream.PackLatency())
-	_, err := cluster.Call(attachCtx, h.tenant.host.Membership, h.node, attachMethod, attachRequest{h.tenant.id, h.owner})
+	progress.ExpectStepDuration(attachCtx, h.service.Stream.PackLatency())
+	_, err := cluster.Call(attachCtx, h.service.Membership, h.node, attachMethod, attachRequest{h.tenant.ID(), h.owner})
 	return err
 }
 
 func (h *handoff) commitHandoff(context.Context) (lifecycle.Event, error) {
-	h.holdsName = h.tenant.executor.getState().HoldsName()
-	change := &detachedChange{tenant: h.tenant, delegate: h.delegateHandoff, change: func(next *manifest.Manifest) error {
-		setOwner(next, h.owner)
-		next.PlacedUntil = h.tenant.host.computePlacedUntil(h.holdTime)
+	h.holdsName = h.tenant.GetState().HoldsName()
+	change := &detachedChange{Detachment: h.Detachment, delegate: h.delegateHandoff, change: func(next *manifest.Manifest) error {
+		SetOwner(next, h.owner)
+		next.PlacedUntil = h.service.computePlacedUntil(h.holdTime)
 		return nil
 	}}
 	result, err := change.commit()
-	if h.tenant.getBackup().Manifest().Owner == h.owner {
-		return classifyError(nil) // An attempt without a response took effect.
+	if h.tenant.GetBackup().Manifest().Owner == h.owner {
+		return action.ClassifyError(nil) // An attempt without a response took effect.
 	}
-	if failure.IsDamage(err) && change.previous.Load() != nil && h.commitOverLostManifest(h.tenant.host.tasks.Context(), change) == nil {
-		return classifyError(nil)
+	if failure.IsDamage(err) && change.previous.Load() != nil && h.commitOverLostManifest(h.service.Tasks.Context(), change) == nil {
+		return action.ClassifyError(nil)
 	}
 	return result, err
 }

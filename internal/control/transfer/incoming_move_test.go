@@ -1,4 +1,4 @@
-package tenant
+package transfer
 
 import (
 	"testing"
@@ -21,9 +21,9 @@ func TestAttachCallIsRefusedOnceTheManifestHasReachedItsEpoch(t *testing.T) {
 	})
 	require.NoError(t, err)
 	for _, epoch := range []uint64{2, 3} {
-		// The host has no log or stream, which know nothing of a tenant that has left.
+		// The service has no log or stream, which know nothing of a tenant that has left.
 		delayed := incomingMove{
-			local: &localCopy{host: &host{Options: Options{Store: store}}, id: id}, owner: &manifest.Ownership{Epoch: epoch},
+			target: &Target{service: &Service{Options: Options{Store: store}}, id: id}, owner: &manifest.Ownership{Epoch: epoch},
 		}
 		result, err := delayed.copyDatabase(t.Context())
 		require.Equal(t, lifecycle.Failed, result.Kind)

@@ -1,4 +1,4 @@
-package tenant
+package transfer
 
 import (
 	"testing"
@@ -27,10 +27,8 @@ func TestDelayedFollowRequestIsRefusedBeforeItTouchesTheLog(t *testing.T) {
 			})
 			require.NoError(t, err)
 			settings := &config.Config{NodeID: "standby", DataDir: t.TempDir()}
-			standby := newExecutor(&host{
-				Options: Options{Config: settings, Store: store},
-				copies:  localcopy.NewDisk(localcopy.Options{Config: settings, FS: vfs.OS}),
-			}, id)
+			files := localcopy.NewDisk(localcopy.Options{Config: settings, FS: vfs.OS}).GetCopy(id)
+			standby := (&Service{Options: Options{Config: settings, Store: store}}).NewTarget(id, files, idleHydration{})
 			require.NotPanics(t, func() {
 				request := followRequest{Tenant: id, Tail: stream.Tail{OwnershipEpoch: 1}}
 				_, err = standby.advanceStandby(t.Context(), request)
@@ -39,3 +37,7 @@ func TestDelayedFollowRequestIsRefusedBeforeItTouchesTheLog(t *testing.T) {
 		})
 	}
 }
+
+type idleHydration struct{ Hydration }
+
+func (idleHydration) StartIfNeeded() <-chan struct{} { return nil }

@@ -1,4 +1,4 @@
-package tenant
+package transfer
 
 import (
 	"cmp"
@@ -16,6 +16,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/task"
+	"bilberry.dev/bilberry/internal/control/action"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/store/objectstore"
@@ -25,31 +26,29 @@ const (
 	drainConcurrency  = 16
 	drainPollInterval = 100 * time.Millisecond
 	// handoffTimeout is how long a drain waits for a move to this node that is attached but not committed.
-	handoffTimeout     = 2 * resumeTimeout
+	handoffTimeout     = 10 * time.Second
 	evacuationInterval = time.Second
-	maxReportedPaths   = 10
+	// drainRetryDelay spaces the attempts to move or clean up one tenant.
+	drainRetryDelay  = 30 * time.Second
+	maxReportedPaths = 10
 	// maxMoveTargets is the number of nodes that a drain tries for one tenant.
 	maxMoveTargets = 3
 )
 
 // Drain stops placement on this node until it restarts, and moves all its tenants to other nodes.
 // It returns once the backups are verified to hold what this node's disk did, so that the disk may be erased.
-func (m *Manager) Drain(ctx context.Context) (movedCount int, err error) {
-	shared := m.host
-	if !m.loaded.Load() {
-		return 0, failure.Errorf(failure.Unavailable, "node %s is still loading its tenants", shared.Config.NodeID)
-	}
-	if _, err := shared.Membership.Register(ctx, func(record *cluster.Record) { record.Draining = true }); err != nil {
+func (s *Service) Drain(ctx context.Context) (movedCount int, err error) {
+	if _, err := s.Membership.Register(ctx, func(record *cluster.Record) { record.Draining = true }); err != nil {
 		return 0, err
 	}
-	ctx, end, ok := shared.tasks.Begin(ctx)
+	ctx, end, ok := s.Tasks.Begin(ctx)
 	if !ok {
-		return 0, errStopped
+		return 0, action.ErrStopped
 	}
 	defer end()
-	task := &drain{host: shared, startTime: time.Now(), cleanupTimes: map[chain.TenantID]time.Time{}}
+	task := &drain{service: s, startTime: time.Now(), cleanupTimes: map[chain.TenantID]time.Time{}}
 	if err = task.emptyNode(ctx); err == nil {
-		m.evacuation.Do(func() { shared.tasks.Go((&drain{host: shared}).keepEmpty) })
+		s.evacuation.Do(func() { s.Tasks.Go((&drain{service: s}).keepEmpty) })
 		err = task.checkDiskIsRedundant()
 	}
 	return int(task.movedCount.Load()), err
@@ -57,12 +56,12 @@ func (m *Manager) Drain(ctx context.Context) (movedCount int, err error) {
 
 // drain empties a node that has stopped accepting tenants.
 type drain struct {
-	host       *host
+	service    *Service
 	startTime  time.Time
 	movedCount atomic.Int64
 	// cleanupTimes has the time at which the drain last started a tenant's cleanup ahead of its timer.
 	cleanupTimes map[chain.TenantID]time.Time
-	// refusalTimes maps a *Tenant to the time.Time at which it first refused to move.
+	// refusalTimes maps a Tenant to the time.Time at which it first refused to move.
 	refusalTimes sync.Map
 }
 
@@ -74,7 +73,7 @@ func (d *drain) emptyNode(ctx context.Context) error {
 	if err := d.waitUntilEmpty(ctx); err != nil {
 		return err
 	}
-	if err := d.host.Membership.ReassignUnclaimedTenants(ctx); err != nil {
+	if err := d.service.Membership.ReassignUnclaimedTenants(ctx); err != nil {
 		return err
 	}
 	return d.waitUntilEmpty(ctx) // This node may have claimed one of them meanwhile.
@@ -83,17 +82,17 @@ func (d *drain) emptyNode(ctx context.Context) error {
 // loadUninspectedTenants retries the stream's tenants that have no local copy and whose manifests could not be read.
 // One whose manifest is still damaged does not block the drain, because this disk holds nothing of it.
 func (d *drain) loadUninspectedTenants(ctx context.Context) error {
-	indexed := d.host.Stream.Index().Tenants
-	for _, current := range d.host.registry.listExecutors() {
-		state := current.getState()
+	indexed := d.service.Stream.Index().Tenants
+	for _, current := range d.service.Host.ListExecutors() {
+		state := current.GetState()
 		state.Task, state.Awaited = lifecycle.NoTask, ""
-		if _, isIndexed := indexed[current.id]; !isIndexed || state != (lifecycle.State{}) {
+		if _, isIndexed := indexed[current.GetTarget().id]; !isIndexed || state != (lifecycle.State{}) {
 			continue
 		}
-		err := d.reconcileTenant(ctx, current.id)
+		err := d.service.Host.ReconcileTenant(ctx, current.GetTarget().id)
 		if err != nil && !failure.IsDamage(err) && !errors.Is(err, objectstore.ErrNotFound) {
 			return failure.Errorf(failure.Unavailable, "node %s may own tenant %s, which it cannot load: %w",
-				d.host.Config.NodeID, current.id, err)
+				d.service.Config.NodeID, current.GetTarget().id, err)
 		}
 	}
 	return nil
@@ -101,7 +100,7 @@ func (d *drain) loadUninspectedTenants(ctx context.Context) error {
 
 // waitUntilEmpty moves tenants repeatedly, because creations, claims and moves that began earlier may still finish.
 func (d *drain) waitUntilEmpty(ctx context.Context) error {
-	owners := ownerCheck{host: d.host, checkedAt: time.Now()}
+	owners := ownerCheck{service: d.service, checkedAt: time.Now()}
 	for {
 		if err := d.moveTenants(ctx); err != nil {
 			return err
@@ -116,7 +115,7 @@ func (d *drain) waitUntilEmpty(ctx context.Context) error {
 		if !contextutil.Sleep(ctx, drainPollInterval) {
 			return failure.Errorf(failure.Unavailable,
 				"node %s still holds %d tenants that are arriving or whose backups are not verified, such as %s: %w",
-				d.host.Config.NodeID, len(remaining), remaining[0], ctx.Err())
+				d.service.Config.NodeID, len(remaining), remaining[0], ctx.Err())
 		}
 	}
 }
@@ -124,7 +123,7 @@ func (d *drain) waitUntilEmpty(ctx context.Context) error {
 // keepEmpty moves on the tenants that a delayed handoff or claim brings after the drain has returned.
 func (d *drain) keepEmpty(ctx context.Context) {
 	for range task.Repeat(ctx, "evacuation", evacuationInterval) {
-		if err := d.moveTenants(ctx); err != nil && contextutil.Sleep(ctx, maxCleanupDelay) {
+		if err := d.moveTenants(ctx); err != nil && contextutil.Sleep(ctx, drainRetryDelay) {
 			slog.Warn("moving a tenant from a drained node failed and is retried", "error", err)
 		}
 	}
@@ -133,17 +132,17 @@ func (d *drain) keepEmpty(ctx context.Context) {
 func (d *drain) moveTenants(ctx context.Context) error {
 	var group errgroup.Group
 	group.SetLimit(drainConcurrency)
-	for _, tenant := range d.host.registry.listTenants() {
+	for _, tenant := range d.service.Host.ListTenants() {
 		group.Go(func() error {
-			err := d.host.moveToOtherNode(ctx, tenant)
-			if _, isRefusal := errors.AsType[refusalError](err); isRefusal {
+			err := d.service.MoveToOtherNode(ctx, tenant)
+			if _, isRefusal := errors.AsType[action.RefusalError](err); isRefusal {
 				if since, _ := d.refusalTimes.LoadOrStore(tenant, time.Now()); time.Since(since.(time.Time)) < handoffTimeout {
 					return nil // A deletion, a short repair or another move may end, and the next round finds the tenant again.
 				}
 			}
 			d.refusalTimes.Delete(tenant)
 			if err != nil && failure.CodeOf(err) != failure.NotOwner {
-				return fmt.Errorf("tenant %q stays on node %s: %w", tenant.name, d.host.Config.NodeID, err)
+				return fmt.Errorf("tenant %q stays on node %s: %w", tenant.GetName(), d.service.Config.NodeID, err)
 			}
 			d.movedCount.Add(1)
 			return nil
@@ -152,19 +151,19 @@ func (d *drain) moveTenants(ctx context.Context) error {
 	return group.Wait()
 }
 
-// moveToOtherNode prefers the tenant's standby, which has nothing to download.
-func (h *host) moveToOtherNode(ctx context.Context, tenant *Tenant) error {
-	if standby := tenant.getBackup().Manifest().Standby; standby != "" && tenant.Move(ctx, standby) == nil {
+// MoveToOtherNode prefers the tenant's standby, which has nothing to download.
+func (s *Service) MoveToOtherNode(ctx context.Context, tenant Tenant) error {
+	if standby := tenant.GetBackup().Manifest().Standby; standby != "" && s.Move(ctx, tenant, standby) == nil {
 		return nil
 	}
-	excluded := []string{h.Config.NodeID}
+	excluded := []string{s.Config.NodeID}
 	var moveErr error
 	for range maxMoveTargets {
-		target, err := h.Membership.PlaceTenant(ctx, excluded...)
+		target, err := s.Membership.PlaceTenant(ctx, excluded...)
 		if err != nil {
 			return cmp.Or(moveErr, err)
 		}
-		if moveErr = tenant.Move(ctx, target.Node); !mayDependOnTarget(moveErr) || ctx.Err() != nil || !h.IsStoreHealthy() {
+		if moveErr = s.Move(ctx, tenant, target.Node); !mayDependOnTarget(moveErr) || ctx.Err() != nil || !s.IsStoreHealthy() {
 			break
 		}
 		excluded = append(excluded, target.Node)
@@ -174,7 +173,7 @@ func (h *host) moveToOtherNode(ctx context.Context, tenant *Tenant) error {
 
 // mayDependOnTarget reports whether a move that ended with err may succeed to another node.
 func mayDependOnTarget(err error) bool {
-	_, isRefusal := errors.AsType[refusalError](err)
+	_, isRefusal := errors.AsType[action.RefusalError](err)
 	code := failure.CodeOf(err)
 	return err != nil && !isRefusal && !failure.IsDamage(err) && code != failure.NotOwner && code != failure.OutcomeUnknown
 }
@@ -182,11 +181,11 @@ func mayDependOnTarget(err error) bool {
 // listRemainingTenants returns the tenants that the drain waits for, or an error if waiting cannot help.
 func (d *drain) listRemainingTenants(ctx context.Context) (remaining []chain.TenantID, err error) {
 	// A collection may bring a tenant back, and a cleanup may start a collection, so the collector is asked twice.
-	if remaining, err = d.host.copies.Collector.ExpediteCollection(d.startTime); err != nil {
+	if remaining, err = d.service.Copies.Collector.ExpediteCollection(d.startTime); err != nil {
 		return nil, err
 	}
-	for _, current := range d.host.registry.listExecutors() {
-		state := current.getState()
+	for _, current := range d.service.Host.ListExecutors() {
+		state := current.GetState()
 		isIdle := state.Task == lifecycle.NoTask
 		switch {
 		case state == lifecycle.State{}:
@@ -194,18 +193,18 @@ func (d *drain) listRemainingTenants(ctx context.Context) (remaining []chain.Ten
 		case isIdle && state.Existence == lifecycle.ExistenceUnknown && state.Ownership == lifecycle.OwnerUnknown:
 			return nil, failure.Errorf(failure.Conflict,
 				"node %s may have the only copy of tenant %s, whose manifest cannot be read",
-				d.host.Config.NodeID, current.id)
+				d.service.Config.NodeID, current.GetTarget().id)
 		case isIdle && state.Ownership == lifecycle.Abandoned && state.Copy != lifecycle.CopyAbsent:
-			if err := d.retryClaim(ctx, current.id); err != nil {
+			if err := d.retryClaim(ctx, current.GetTarget().id); err != nil {
 				return nil, err
 			}
 		case isIdle && !state.IsServed() &&
 			(state.Ownership != lifecycle.Incoming || time.Since(d.startTime) > handoffTimeout):
-			d.expediteCleanup(current.id)
+			d.expediteCleanup(current.GetTarget().id)
 		}
-		remaining = append(remaining, current.id)
+		remaining = append(remaining, current.GetTarget().id)
 	}
-	uncollected, err := d.host.copies.Collector.ExpediteCollection(d.startTime)
+	uncollected, err := d.service.Copies.Collector.ExpediteCollection(d.startTime)
 	if len(remaining) == 0 {
 		remaining = uncollected
 	}
@@ -214,7 +213,7 @@ func (d *drain) listRemainingTenants(ctx context.Context) (remaining []chain.Ten
 
 // retryClaim fails the drain with the claim's error, since a claim from a damaged backup may never succeed.
 func (d *drain) retryClaim(ctx context.Context, id chain.TenantID) error {
-	err := d.reconcileTenant(ctx, id)
+	err := d.service.Host.ReconcileTenant(ctx, id)
 	if err == nil {
 		return nil
 	}
@@ -222,28 +221,24 @@ func (d *drain) retryClaim(ctx context.Context, id chain.TenantID) error {
 	if failure.IsDamage(err) {
 		code = failure.Conflict
 	}
-	return failure.Errorf(code, "node %s keeps tenants/%s in its data_dir, because that tenant has no owner: %v", d.host.Config.NodeID, id, err)
-}
-
-func (d *drain) reconcileTenant(ctx context.Context, id chain.TenantID) error {
-	return d.host.withExecutor(id, func(acquired *executor) error { return acquired.reconcile(ctx, cluster.ClaimRequest{}) })
+	return failure.Errorf(code, "node %s keeps tenants/%s in its data_dir, because that tenant has no owner: %v", d.service.Config.NodeID, id, err)
 }
 
 func (d *drain) expediteCleanup(id chain.TenantID) {
-	if time.Since(d.cleanupTimes[id]) > maxCleanupDelay {
+	if time.Since(d.cleanupTimes[id]) > drainRetryDelay {
 		d.cleanupTimes[id] = time.Now()
-		d.host.tasks.Go(func(ctx context.Context) { runCleanup(ctx, d.host, id) })
+		d.service.Tasks.Go(func(ctx context.Context) { d.service.Host.CleanUpTenant(ctx, id) })
 	}
 }
 
 // checkDiskIsRedundant returns failure.Conflict while a retired copy holds a state that no backup has.
 func (d *drain) checkDiskIsRedundant() error {
-	paths, err := d.host.copies.Collector.ListUnprovedPaths()
+	paths, err := d.service.Copies.Collector.ListUnprovedPaths()
 	if err != nil || len(paths) == 0 {
 		return err
 	}
 	return failure.Errorf(failure.Conflict,
 		"node %s serves no tenant, but %d of its retired copies hold a state that no backup has; "+
 			"move them off its disk or delete them, and drain it again: %q",
-		d.host.Config.NodeID, len(paths), paths[:min(len(paths), maxReportedPaths)])
+		d.service.Config.NodeID, len(paths), paths[:min(len(paths), maxReportedPaths)])
 }

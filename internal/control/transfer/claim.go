@@ -1,0 +1,105 @@
+package transfer
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+
+	"bilberry.dev/bilberry/internal/backup/restore"
+	"bilberry.dev/bilberry/internal/base/clock"
+	"bilberry.dev/bilberry/internal/control/cluster"
+	"bilberry.dev/bilberry/internal/control/lifecycle"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/log/stream"
+	"bilberry.dev/bilberry/internal/store/catalog"
+)
+
+// Claim makes this node the owner of a tenant whose stream is abandoned.
+type Claim struct {
+	target   *Target
+	previous *catalog.Verified
+	reader   *restore.Reader
+	// owner is the ownership that the claim commits.
+	owner manifest.Ownership
+	// uncertainTimes has the ranges that the former stream holds for the manifest.
+	uncertainTimes []clock.UncertainRange
+	// WasDetached is set if the former owner stopped during a handoff, deletion or undeletion.
+	WasDetached bool
+}
+
+// PrepareClaim returns nil unless previous names an abandoned stream.
+func (t *Target) PrepareClaim(ctx context.Context, previous *catalog.Verified) (*Claim, error) {
+	packs, former := t.service.Packs, previous.Manifest.Owner
+	index, err := packs.ReadAbandonedIndex(ctx, former.Stream)
+	if index == nil {
+		return nil, err
+	}
+	if err := previous.Manifest.CheckUnderstood(); err != nil {
+		return nil, err
+	}
+	if len(index.Losses) > 0 {
+		if previous, err = t.applyAcceptedLoss(ctx, previous); err != nil {
+			return nil, err
+		}
+		former = previous.Manifest.Owner
+	}
+	tail := stream.FindTail(former.Stream, index, t.id, former.Epoch)
+	prepared := &Claim{target: t, previous: previous, reader: restore.NewReader(packs, previous.Manifest, &tail)}
+	prepared.WasDetached, prepared.uncertainTimes = !index.Tenants[t.id].Attached, tail.UncertainTimes
+	owner := manifest.Ownership{Stream: t.service.Stream.ID(), Epoch: former.Epoch + 1, Start: previous.Manifest.Compacted}
+	if !previous.Manifest.IsTombstone() {
+		if owner.Start, owner.ClosedTime, err = prepared.reader.Head(ctx); err != nil {
+			return nil, prepared.describeError(err)
+		}
+	}
+	owner.ClosedTime = max(owner.ClosedTime, owner.Start.Time, index.ClosedTime, former.ClosedTime)
+	prepared.owner = owner
+	return prepared, nil
+}
+
+func (c *Claim) describeError(err error) error {
+	return fmt.Errorf("claim tenant %q from stream %s: %w", c.previous.Manifest.Name, c.previous.Manifest.Owner.Stream, err)
+}
+
+// CopyDatabase performs lifecycle.CopyDatabase.
+func (c *Claim) CopyDatabase(ctx context.Context, request cluster.ClaimRequest) (lifecycle.Event, error) {
+	previous := c.previous.Manifest
+	result, err := classifyCopy(c.target.copyFromBackup(ctx, c.reader, c.owner.Start), previous, c.owner.Start)
+	if err == nil {
+		return result, nil
+	}
+	if result.Kind == lifecycle.BackupDamaged {
+		if request.AcceptsLossOf(previous.Owner) {
+			result = lifecycle.Event{Kind: lifecycle.LossAccepted}
+		}
+		err = fmt.Errorf("%w; only node %[2]s may have the database: start it, "+
+			"or if its disk is lost run `bilberry node accept-loss %[2]s --dry-run`",
+			err, previous.Owner.Stream.Node)
+	}
+	return result, c.describeError(err)
+}
+
+// CommitClaim returns register.ErrConflict if the manifest has changed since PrepareClaim.
+func (c *Claim) CommitClaim(ctx context.Context, hasDatabase bool) (*catalog.Verified, error) {
+	owner, next := c.owner, c.previous.Manifest.Clone()
+	if err := c.target.getLog().Attach(ctx, owner.Epoch, owner.Start, owner.ClosedTime); err != nil {
+		return nil, err
+	}
+	if !hasDatabase && next.Protection() == manifest.Protected {
+		next.MarkUnrepairable(owner.Start.Txid, owner.ClosedTime)
+	}
+	SetOwner(next, owner)
+	next.PlacedUntil = 0
+	next.AddUncertainTimes(c.uncertainTimes)
+	claimed, err := c.target.service.SwapAsOwner(ctx, c.previous, next)
+	if err == nil {
+		slog.Info("claimed a tenant",
+			"tenant", next.Name, "tenant_id", next.Tenant, "from_stream", c.previous.Manifest.Owner.Stream, "txid", owner.Start.Txid)
+	}
+	return claimed, err
+}
+
+// IsPromotion reports whether this node was the standby of the former owner.
+func (c *Claim) IsPromotion() bool {
+	return c.previous.Manifest.Standby == c.target.service.Config.NodeID
+}

@@ -1,0 +1,30 @@
+package transfer
+
+import (
+	"context"
+
+	"bilberry.dev/bilberry/internal/control/action"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/catalog"
+)
+
+// SwapAsOwner is catalog.SwapManifest for a tenant that is not loaded yet, and whose manifest next names this node's stream.
+func (s *Service) SwapAsOwner(ctx context.Context, previous *catalog.Verified, next *manifest.Manifest) (*catalog.Verified, error) {
+	streamEpoch := s.Stream.Epoch()
+	if previous.Manifest.Owner.Stream == s.Stream.ID() && previous.Manifest.IsWrittenAfter(streamEpoch) {
+		return nil, action.NewNotOwnerError(s.Config.NodeID, next.Tenant)
+	}
+	writer := manifest.Incarnation{OwnershipEpoch: next.Owner.Epoch, StreamEpoch: streamEpoch}
+	next.SetWriter(writer)
+	return catalog.SwapManifest(ctx, s.Store, previous, next)
+}
+
+// SetOwner sets next.Owner, keeping the previous owner's uncompacted transactions reachable.
+func SetOwner(next *manifest.Manifest, owner manifest.Ownership) {
+	if next.Compacted.Txid < owner.Start.Txid && next.Owner.Start.Txid < owner.Start.Txid {
+		next.FormerOwners = append(next.FormerOwners, next.Owner)
+	}
+	if next.Owner = owner; next.Standby == owner.Stream.Node {
+		next.Standby = ""
+	}
+}
