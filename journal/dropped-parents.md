@@ -35,9 +35,23 @@ At first the pragma was shared with every token, until any `ON`, a commit with k
 | A setting of the token or tenant | Exact, but the documented commands would fail until it is set |
 | Share it only within its token, and only while its stream has run nothing but pragmas | Chosen |
 
-The state between the drop and the rename is a commit with orphans, and the request of that drop equals one from an unrelated stream. So no rule is exact, and [k4](bugs/k4-dropped-parent-leaves-orphans.md) stays open for streams of one token. An application with another token no longer makes a push fail halfway by sending `ON` when it connects. A database keeps one such pragma, so another token's `OFF` replaces it, which can only cause a refusal.
+That left [k4](bugs/k4-dropped-parent-leaves-orphans.md) open for streams of one token, in the wrong belief that the state between the drop and the rename must have orphans. An application with another token no longer makes a push fail halfway by sending `ON` when it connects. A database keeps one such pragma, so another token's `OFF` replaces it, which can only cause a refusal.
 
 `drizzle-kit push` sends no pragma before it drops a removed table, so it is refused while child rows exist, even if it would drop their table next. `drizzle-kit migrate` uses one transaction and succeeds.
+
+### Moving the children
+
+That state needs no orphan: the replacement already has the parent rows, under another name. The drop now runs in one transaction with two renames, `new_x` to `x` and back, and the orphan check of a rebuild between them. The second rename makes the children refer to `new_x`, and the client's own rename brings them back by SQLite's ordinary rule. Nothing is kept in memory after the drop, so a crash or a move there loses nothing. The renames use `legacy_alter_table`, which leaves views and triggers as the client wrote them.
+
+| Option | Verdict |
+|-|-|
+| Only require that a replacement has every key | The commit still has orphans, for good if the tool stops |
+| Rename the replacement at the drop, and accept the client's rename as a no-op | A dropped table still exists, and the no-op needs a record |
+| Take the table that the token created last as the replacement | `CREATE TABLE archive AS SELECT ...; DROP TABLE x` would move the children to the archive |
+| Take `new_x` or `__new_x`, without the pragma | `new_users` can be an ordinary table |
+| Take `new_x` or `__new_x`, after the pragma | Chosen. These are the names of SQLite's manual, Prisma and Drizzle. |
+
+The price is the one that the table above predicted: `prisma db push` cannot remove a model while rows refer to it, since that commit would have orphans. The error names the remedy, and a test follows it.
 
 ## `ON` inside a transaction
 

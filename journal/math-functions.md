@@ -34,11 +34,29 @@ A state without the marker keeps the old functions if a table or index calls one
 
 After a client's next commit, a background transaction reindexes those tables and sets the marker. Starting it at load would change a fork that is only read. It has one `query_timeout` and one attempt for each opening of the database; a plain `REINDEX` does the same with any timeout. An import checks its indexes with the new functions, rebuilds those that disagree, and sets the marker. A dump has no marker and needs none.
 
-A three-node cluster went from 0.4 to mixed, back, and to this release. The index found 3,000 of 3,000 rows at each step, in a fork, at a past point and after an in-place restore. With FMA off, the migrated and a new tenant found all, and the unmigrated past point 2,736. That remains as k3: nothing records which processor built such an index. A tester found no simple remedy: a refusal needs a check of the whole index at each opening, and SQLite has no switch that keeps queries off an index. The slowest arguments that were tried took 79 µs a call, and a statement of them ended at its `query_timeout`.
+A three-node cluster went from 0.4 to mixed, back, and to this release. The index found 3,000 of 3,000 rows at each step, in a fork, at a past point and after an in-place restore. With FMA off, the migrated and a new tenant found all, and the unmigrated past point 2,736. The slowest arguments that were tried took 79 µs a call, and a statement of them ended at its `query_timeout`.
 
 The migration changes no row. After it, 179 of 501 `STORED` values of `pow(x, 1.5)` equalled the new result, and rows under `CHECK (y = pow(x, 1.5))` failed that check.
 
 **Cost.** A connection scans `sqlite_schema` once for each schema that it loads. Without tests, 1,064 lines were added and 21 removed.
+
+## A state before its migration
+
+Nothing records which processor built an index of such a state, and a past point cannot be reindexed.
+
+| Option | Verdict |
+|-|-|
+| Never use those indexes | Every lookup becomes a scan, also on a fleet of like processors and throughout a rolling upgrade. Writes still need them to agree. |
+| Check, and refuse after a mismatch | A past point would have no answer for that table |
+| Check inside the statement | A table that takes longer than `query_timeout` would never be usable |
+| Mislead the planner by `sqlite_stat1`, or shadow the table by a view with `NOT INDEXED` | The first is no guarantee, and the second loses rowids and qualified names |
+| Check once in the background; after a mismatch, readers do without the indexes and writers rebuild them | Chosen |
+
+The check is `PRAGMA integrity_check` of each such table, and the importer's count of partial indexes, since SQLite misses a surplus entry. Only statements that name such a table wait for it. It holds until the database closes or a restore replaces its pages.
+
+SQLite has no switch that keeps a query off an index. `Index.bNoQuery` exists, but the planner's shortcut for unique keys does not appear to read it, so the engine unlinks the index from the schema in the connection's heap for one statement. That uses nine field offsets of the pinned build; a statement fails if they do not lead to every index, and the tests cover seven kinds of index. `INDEXED BY` such an index fails with `no such index`.
+
+A writer rebuilds with this processor's functions inside its own transaction, so it works before format 5 and needs no second lock. If rows then conflict in a unique index, writes to those tables are refused until it is dropped.
 
 ## Extensions
 

@@ -6,6 +6,6 @@
 
 **Cause:** Go's `math` has other last digits on other processors.
 
-**Fix:** [Correctly rounded functions, and a migration](../math-functions.md). Open for a state from before that migration: it cannot be reindexed, and nothing records which processor built its index.
+**Fix:** [Correctly rounded functions, and a migration](../math-functions.md). A state from before that migration [checks its indexes](../math-functions.md#a-state-before-its-migration), and does without them if they disagree.
 
-**Test:** `TestLegacyIndexIsMigratedAfterTheFirstCommit`. `TestUnmigratedIndexOfAnotherProcessorFindsItsRows` is expected to fail.
+**Test:** `TestLegacyIndexIsMigratedAfterTheFirstCommit`, `TestUnmigratedIndexOfAnotherProcessorFindsItsRows`, `TestWriteRebuildsAnIndexOfAnotherProcessor`.

@@ -6,6 +6,6 @@
 
 **Cause:** The check at commit skipped a key without a parent table, and none ran in autocommit mode.
 
-**Fix:** [Both refuse](../dropped-parents.md). Open for a drop that follows an unused `PRAGMA foreign_keys=OFF` of the same token on another stream.
+**Fix:** [Both refuse](../dropped-parents.md). After an unused `PRAGMA foreign_keys=OFF` on another stream, the drop moves the children to the replacement table, or is refused.
 
-**Test:** `TestDropOfReferencedRowsIsRefused`. `TestUnusedPragmaOfAnotherSessionAddsNoOrphan` is expected to fail.
+**Test:** `TestDropOfReferencedRowsIsRefused`, `TestUnusedPragmaOfAnotherSessionAddsNoOrphan`, `TestNoCommitOfARebuildOnSeparateStreamsHasAnOrphan`.

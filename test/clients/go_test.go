@@ -67,13 +67,25 @@ func checkRebuild(t *testing.T, database, otherDatabase *sql.DB) {
 	_, err := database.ExecContext(t.Context(), `CREATE TABLE parent(id INTEGER PRIMARY KEY); INSERT INTO parent VALUES (1);
 		CREATE TABLE child(id REFERENCES parent ON DELETE CASCADE); INSERT INTO child VALUES (1)`)
 	require.NoError(t, err)
-	for _, statement := range []string{"PRAGMA foreign_keys=OFF", "DROP TABLE parent"} {
-		_, err = otherDatabase.ExecContext(t.Context(), "DROP TABLE parent")
-		require.ErrorContains(t, err, "refer to the dropped table")
-		_, err = database.ExecContext(t.Context(), statement)
+	for _, step := range []struct {
+		sql           string
+		refusingPools []*sql.DB // which cannot drop the parent after sql
+	}{
+		{"PRAGMA foreign_keys=OFF", []*sql.DB{database, otherDatabase}},
+		{"CREATE TABLE new_parent(id INTEGER PRIMARY KEY)", []*sql.DB{database, otherDatabase}},
+		{"INSERT INTO new_parent SELECT * FROM parent", []*sql.DB{otherDatabase}},
+		{"DROP TABLE parent", nil},
+		{"ALTER TABLE new_parent RENAME TO parent", []*sql.DB{database, otherDatabase}},
+	} {
+		_, err = database.ExecContext(t.Context(), step.sql)
 		require.NoError(t, err)
+		for _, pool := range step.refusingPools {
+			_, err = pool.ExecContext(t.Context(), "DROP TABLE parent")
+			require.ErrorContains(t, err, "FOREIGN KEY constraint failed")
+		}
+		require.Equal(t, 1, queryInteger(t, database, "SELECT count(*) FROM child"))
+		require.Zero(t, queryInteger(t, database, "SELECT count(*) FROM pragma_foreign_key_check"))
 	}
-	require.Equal(t, 1, queryInteger(t, database, "SELECT count(*) FROM child"))
 }
 
 func checkTransactions(t *testing.T, database *sql.DB) {

@@ -57,6 +57,9 @@ func (c *connection) authorize(action sqlite3.AuthorizerActionCode, first, secon
 	if statement == nil {
 		return sqlite3.AUTH_OK
 	}
+	if len(c.math.tables) > 0 {
+		statement.usesMathTable = statement.usesMathTable || c.math.isAccessedBy(action, first, second)
+	}
 	switch action {
 	case sqlite3.AUTH_ATTACH:
 		// Plain VACUUM attaches an anonymous temporary database.

@@ -115,6 +115,7 @@ type Database struct {
 
 	foreignKeysPragma sharedPragma
 	isMigratingMath   atomic.Bool
+	legacyIndexes     legacyIndexChecker
 
 	// writerSlot is a FIFO semaphore in front of the store's write lock. It is
 	// held until the writer's connection is back in the pool, so that the next

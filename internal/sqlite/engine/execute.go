@@ -74,6 +74,9 @@ type execution struct {
 	effect Effect
 	tail   string
 	result Result
+
+	hasImplicitTransaction bool
+	beforeCommit           func() error // of the implicit transaction; may be nil
 }
 
 func (e *execution) runStatement(ctx context.Context) error {
@@ -126,7 +129,10 @@ func (e *execution) execute(ctx context.Context) error {
 	if err := e.lockIfWrite(ctx); err != nil {
 		return err
 	}
-	if err := s.applyForeignKeyRules(e.statement.SQL, e.effect); err != nil {
+	if err := e.guardLegacyIndexes(ctx); err != nil {
+		return err
+	}
+	if err := e.applyForeignKeyRules(); err != nil {
 		return err
 	}
 	if keyword == keywordVacuum {
@@ -279,6 +285,9 @@ func (e *execution) run() error {
 	previousTotalChanges := s.counters.totalChanges
 	s.counters.beginStatement(c)
 	err := c.run(e.output)
+	if e.hasImplicitTransaction {
+		err = e.commitImplicitTransaction(err)
+	}
 	s.recordWrittenTables()
 	hasNewRowID := s.counters.endStatement(c.sqlite, c.current.changesRows)
 	if c.current.changesRows {

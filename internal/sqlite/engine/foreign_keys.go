@@ -86,8 +86,9 @@ func (c *connection) resumeForeignKeys() {
 	}
 }
 
-// applyForeignKeyRules runs before the current statement, which has the text sql and effect.
-func (s *Session) applyForeignKeyRules(sql string, effect Effect) error {
+// applyForeignKeyRules runs before the current statement.
+func (e *execution) applyForeignKeyRules() error {
+	s, sql, effect := e.session, e.statement.SQL, e.effect
 	c, changes := s.connection, &s.transaction.tableChanges
 	if s.settings[foreignKeysPragmaName] != "" && c.current.keyword != keywordPragma && !s.isReadOnly {
 		s.database.foreignKeysPragma.reset(s.clientID) // The session uses its pragma itself.
@@ -96,7 +97,7 @@ func (s *Session) applyForeignKeyRules(sql string, effect Effect) error {
 	case c.hasSuspendedForeignKeys:
 		table, _ := parseDroppedTable(sql)
 		if !s.transaction.isOpen {
-			return s.checkParentDrop(table)
+			return e.checkParentDrop(table)
 		}
 		return s.recordDrop(table)
 	case !s.transaction.isOpen:

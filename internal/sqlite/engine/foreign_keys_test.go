@@ -1,20 +1,19 @@
 package engine_test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/sqlite/engine"
-	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 )
 
 const createChild = `CREATE TABLE child(parent REFERENCES Items ON DELETE CASCADE ON UPDATE SET NULL);
 	INSERT INTO items VALUES (1, 1); INSERT INTO child VALUES (1);`
 
-const rebuildParent = `CREATE TABLE rebuilt(id INTEGER PRIMARY KEY, value NOT NULL); INSERT INTO rebuilt SELECT * FROM items;
-	DROP TABLE items; ALTER TABLE rebuilt RENAME TO items;`
+const copyParent = `CREATE TABLE new_items(id INTEGER PRIMARY KEY, value NOT NULL); INSERT INTO new_items SELECT * FROM items;`
+
+const rebuildParent = copyParent + `DROP TABLE items; ALTER TABLE new_items RENAME TO items;`
 
 func TestForeignKeysTurnOffAtOnceAndOnAfterTheTransaction(t *testing.T) {
 	_, session := openWithTable(t, engine.Limits{})
@@ -134,16 +133,61 @@ func TestPragmaOfAnotherClientDoesNotInterruptARebuild(t *testing.T) {
 }
 
 func TestUnusedPragmaOfAnotherSessionAddsNoOrphan(t *testing.T) {
-	fixture, session := openWithTable(t, engine.Limits{})
-	require.NoError(t, session.ExecuteScript(t.Context(), createChild))
-	executeAll(t, fixture.OpenSession(t), "PRAGMA foreign_keys=OFF")
-	requireValue(t, session, "PRAGMA foreign_keys", 1)
-	_ = session.ExecuteScript(t.Context(), "DROP TABLE items") // A refusal is correct.
-	var violation error
-	if orphanCount := len(executeAll(t, session, "PRAGMA foreign_key_check").Values); orphanCount > 0 {
-		violation = fmt.Errorf("the drop committed %d orphans", orphanCount)
+	for name, script := range map[string]string{
+		"no replacement":   "",
+		"unrelated copy":   "CREATE TABLE archive AS SELECT * FROM items;",
+		"missing row":      copyParent + "UPDATE new_items SET id = 2;",
+		"missing key":      "CREATE TABLE new_items AS SELECT * FROM items;",
+		"view":             "CREATE VIEW new_items AS SELECT * FROM items;",
+		"temporary table":  "CREATE TEMP TABLE new_items(id INTEGER PRIMARY KEY); INSERT INTO new_items VALUES (1);",
+		"two replacements": copyParent + "CREATE TABLE __new_items AS SELECT * FROM items;",
+	} {
+		t.Run(name, func(t *testing.T) {
+			fixture, session := openWithTable(t, engine.Limits{})
+			require.NoError(t, session.ExecuteScript(t.Context(), createChild+script))
+			executeAll(t, fixture.OpenSession(t), "PRAGMA foreign_keys=OFF")
+			position := fixture.Store.Position()
+			requireErrorCode(t, session, "DROP TABLE items", "SQLITE_CONSTRAINT")
+			require.True(t, session.IsAutocommit())
+			require.Equal(t, position, fixture.Store.Position())
+			requireValue(t, session, "SELECT count(*) FROM child JOIN items ON id = parent", 1)
+			requireValue(t, session, "PRAGMA foreign_keys", 1)
+			requireValue(t, session, "PRAGMA legacy_alter_table", 0)
+		})
 	}
-	knownbug.ExpectFailure(t, "k4", "committed 1 orphans", violation)
+}
+
+func TestNoCommitOfARebuildOnSeparateStreamsHasAnOrphan(t *testing.T) {
+	fixture, session := openWithTable(t, engine.Limits{})
+	require.NoError(t, session.ExecuteScript(t.Context(), createChild+`CREATE TABLE unused(parent REFERENCES items);
+		CREATE TABLE events(id); CREATE VIEW unrelated AS SELECT * FROM events`))
+	executeAll(t, fixture.OpenSession(t), "PRAGMA foreign_keys=OFF")
+	for _, sql := range []string{
+		"CREATE TABLE `__new_Items`(id INTEGER PRIMARY KEY AUTOINCREMENT, up REFERENCES items)",
+		"INSERT INTO __new_items SELECT id, id FROM items", `DROP TABLE IF EXISTS "ITEMS"`,
+		"ALTER TABLE __new_items RENAME TO items",
+	} {
+		txid := fixture.Store.Position().Txid
+		rows := executeAll(t, fixture.OpenSession(t), sql)
+		require.True(t, rows.HasCommitted, sql)
+		require.Equal(t, txid+1, rows.Txid, sql)
+		require.Empty(t, executeAll(t, session, "PRAGMA foreign_key_check").Values, sql)
+		requireValue(t, session, "SELECT parent FROM child", 1)
+		requireErrorCode(t, session, "INSERT INTO child VALUES (7)", "SQLITE_CONSTRAINT")
+	}
+	requireValue(t, session, "SELECT count(*) FROM sqlite_schema WHERE sql LIKE '%new%'", 0)
+	requireValue(t, session, "SELECT name FROM sqlite_sequence", "items")
+	executeAll(t, session, "INSERT INTO unused VALUES (NULL)", "DELETE FROM items")
+	requireValue(t, session, "SELECT count(*) FROM child", 0)
+}
+
+func TestAbandonedRebuildKeepsItsReplacement(t *testing.T) {
+	fixture, session := openWithTable(t, engine.Limits{})
+	executeAll(t, fixture.OpenSession(t), "PRAGMA foreign_keys=OFF")
+	require.NoError(t, session.ExecuteScript(t.Context(), createChild+copyParent+"DROP TABLE items"))
+	requireErrorCode(t, session, "SELECT * FROM items", "SQLITE_ERROR")
+	requireErrorCode(t, session, "DROP TABLE new_items", "SQLITE_CONSTRAINT")
+	requireValue(t, session, "SELECT count(*) FROM child JOIN new_items ON id = parent", 1)
 }
 
 func TestDropOfATemporaryTableRunsNoForeignKeyAction(t *testing.T) {

@@ -21,7 +21,11 @@ func executeOnOtherConnection(t *testing.T, fixture *enginetest.Fixture, script 
 }
 
 func replaceContent(t *testing.T, fixture *enginetest.Fixture, script string) {
-	source := enginetest.Open(t, enginetest.Options{ImportPath: createStockFile(t, script)})
+	replaceWithFile(t, fixture, createStockFile(t, script))
+}
+
+func replaceWithFile(t *testing.T, fixture *enginetest.Fixture, path string) {
+	source := enginetest.Open(t, enginetest.Options{ImportPath: path})
 	replacement, err := fixture.Store.BeginRead().PrepareReplacement(t.Context(), source.Store.BeginRead(), nil)
 	require.NoError(t, err)
 	_, err = replacement.Begin(t.Context())

@@ -7,12 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ncruces/go-sqlite3"
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 	"bilberry.dev/bilberry/internal/sqlite/engine/enginetest"
-	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 )
 
 const (
@@ -144,24 +142,6 @@ func TestConflictOfAMigrationKeepsLegacyMath(t *testing.T) {
 	requireMathState(t, session, engine.LegacyMath)
 	executeAll(t, session, "DROP INDEX by_power")
 	requireMathState(t, session, engine.RoundedMath)
-}
-
-func TestUnmigratedIndexOfAnotherProcessorFindsItsRows(t *testing.T) {
-	path := createStockFile(t, createPoints)
-	other := openStock(t, path)
-	require.NoError(t, other.CreateFunction("exp", 1, sqlite3.DETERMINISTIC|sqlite3.INNOCUOUS, func(call sqlite3.Context, arguments ...sqlite3.Value) {
-		call.ResultFloat(math.Nextafter(math.Exp(arguments[0].Float()), 0))
-	}))
-	require.NoError(t, other.Exec("CREATE INDEX by_exp ON points(exp(x))"))
-	session := enginetest.Open(t, enginetest.Options{ImportPath: writeFile(t, readFile(t, path))}).OpenSession(t)
-	const sql = "SELECT count(*) FROM points WHERE exp(x) = exp(9)"
-	var violation error
-	if rowCount := executeAll(t, session, sql).Values[0][0]; rowCount != int64(1) {
-		violation = fmt.Errorf("the index finds %d rows, expected 1", rowCount)
-	}
-	knownbug.ExpectFailure(t, "k3", "finds 0 rows", violation)
-	executeAll(t, session, "REINDEX")
-	requireValue(t, session, sql, 1)
 }
 
 func TestTemporaryIndexDoesNotOutliveItsMathVersion(t *testing.T) {

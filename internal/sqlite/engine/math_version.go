@@ -34,6 +34,11 @@ type mathState struct {
 	// isSchemaKnown means that isUsedBySchema describes the committed schema.
 	isSchemaKnown, isUsedBySchema bool
 	isUsedByTemporarySchema       bool
+	// tables has the folded names of the committed tables whose definition or index calls a math function.
+	tables map[string]bool
+	// hasRebuiltIndexes means that the open transaction has rebuilt the indexes of tables.
+	hasRebuiltIndexes bool
+	hasHiddenIndexes  bool // for the current statement
 }
 
 func (h cachedHeader) hasMathMarker() bool {
@@ -51,19 +56,31 @@ func (c *connection) selectMathVersion() error {
 		return nil
 	}
 	if main.hasMathMarker = c.header.hasMathMarker(); !main.hasMathMarker && !state.isSchemaKnown {
-		state.isUsedBySchema = false
-		err := c.visitRows(MathDefinitionsQuery, func(row []string) error {
-			state.isUsedBySchema = state.isUsedBySchema || CallsMathFunction(row[1])
-			return nil
-		})
-		if state.isSchemaKnown = err == nil; err != nil {
+		tables, err := c.listMathTables()
+		if err != nil {
 			return err
+		}
+		state.isSchemaKnown, state.isUsedBySchema, state.tables = true, len(tables) > 0, map[string]bool{}
+		for _, table := range tables {
+			state.tables[table] = true
 		}
 	}
 	if main.hasMathMarker || !state.isUsedBySchema && c.database.allowsNewFunctions() {
 		return c.setMathVersion(RoundedMath)
 	}
 	return c.setMathVersion(LegacyMath)
+}
+
+// listMathTables returns the folded names of the tables whose definition or index calls a math function.
+func (c *connection) listMathTables() (tables []string, err error) {
+	err = c.visitRows(MathDefinitionsQuery, func(row []string) error {
+		if CallsMathFunction(row[1]) {
+			tables = append(tables, foldName(row[0]))
+		}
+		return nil
+	})
+	slices.Sort(tables)
+	return slices.Compact(tables), err
 }
 
 func (c *connection) setMathVersion(version MathVersion) error {
@@ -83,6 +100,7 @@ func (c *connection) recordMathUse() error {
 		c.files.main.hasMathMarker = true
 		return c.setMathVersion(RoundedMath)
 	}
+	state.hasRebuiltIndexes = state.hasRebuiltIndexes || rebuildsIndexes && !c.session.isMathMigration
 	switch {
 	case !statement.callsMathFunction:
 	case !statement.needsWriteLock():
@@ -98,7 +116,10 @@ func (c *connection) recordMathUse() error {
 // settleMathVersion follows the end of a transaction. Only a client's commit starts a migration,
 // so that a fork or a restored state which is only read keeps its checksum.
 func (c *connection) settleMathVersion() {
-	if !c.math.isUsedBySchema {
+	if c.math.hasRebuiltIndexes && c.files.main.committedTxid != 0 {
+		c.database.legacyIndexes.recordRebuild(c.files.main.committedTxid)
+	}
+	if c.math.hasRebuiltIndexes = false; !c.math.isUsedBySchema {
 		return
 	}
 	c.math.isSchemaKnown = c.math.isSchemaKnown && !c.hasChangedSchema

@@ -30,6 +30,7 @@ type preparedStatement struct {
 	// Recorded by the authorizer.
 	writesMain, writesTemp     bool
 	readsMain, checksIntegrity bool
+	usesMathTable              bool // one of mathState.tables
 	assignment                 pragmaAssignment
 	writtenTables              map[string]struct{} // of the main database, by triggers too
 
@@ -237,6 +238,7 @@ func (c *connection) finishStatement(hasKeptChanges bool) {
 	}
 	c.sqlite.SetInterrupt(context.Background())
 	c.files.watchdog.recordStackUse()
+	c.restoreHiddenIndexes()
 	c.isolateState(hasKeptChanges)
 	c.current, c.files.cause, c.commitError = nil, nil, nil
 	c.files.main.hasFailedRead = false

@@ -12,6 +12,8 @@ import (
 	"github.com/ncruces/go-sqlite3"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/sqlite/engine"
 )
 
 const maxProblemCount = 100
@@ -22,13 +24,6 @@ var (
 		`^(row \d+ missing from index|wrong # of entries in index|non-unique entry in index|index .* stores an imprecise) `)
 	constraintProblemPattern = regexp.MustCompile(`^(CHECK constraint failed in|\S+ value in) `)
 )
-
-// computedIndexesQuery lists the indexes whose content depends on how a library evaluates an expression:
-// the partial ones, and those on an expression or a virtual generated column.
-const computedIndexesQuery = `
-	SELECT DISTINCT i.name FROM sqlite_schema t, builtin.pragma_index_list(t.name) i, builtin.pragma_index_xinfo(i.name) k
-	WHERE t.type = 'table' AND t.rootpage > 0 AND (i.partial OR k.cid = -2 OR
-		k.cid IN (SELECT cid FROM builtin.pragma_table_xinfo(t.name) WHERE hidden = 2))`
 
 // checkIntegrity requires intact b-trees, and indexes that agree with their tables. It rebuilds
 // computed indexes if any disagrees. A plain index that disagrees is damage, which may be in the table.
@@ -70,7 +65,15 @@ func listProblems(c *connection) (problems, violations []string, err error) {
 	if err != nil || len(problems) > 0 {
 		return problems, violations, err
 	}
-	problems, err = listPartialIndexProblems(c)
+	header, err := readPrefix(c.file)
+	if err != nil {
+		return nil, nil, err
+	}
+	indexes, err := engine.ListOverfullIndexes(
+		c.queryRows, c.file, chain.DecodePageSize(header), func(string) bool { return true })
+	for _, name := range indexes {
+		problems = append(problems, "wrong # of entries in index "+name)
+	}
 	return problems, violations, err
 }
 
@@ -93,7 +96,7 @@ func runIntegrityCheck(c *connection, messageLimit int) (problems, violations []
 }
 
 func rebuildComputedIndexes(c *connection) (changes []adminapi.ImportNote, err error) {
-	names, err := c.queryColumn(computedIndexesQuery)
+	names, err := c.queryColumn(engine.ComputedIndexesQuery)
 	if err != nil {
 		return nil, newDamageError(err)
 	}

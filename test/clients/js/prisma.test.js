@@ -1,6 +1,6 @@
 // The tests are consecutive steps of one project. It uses Prisma's WebAssembly engines, so nothing is downloaded.
 import assert from "node:assert/strict";
-import { copyFileSync, mkdirSync, writeFileSync } from "node:fs";
+import { copyFileSync, mkdirSync, readFileSync, writeFileSync } from "node:fs";
 import path from "node:path";
 import test from "node:test";
 import { PrismaLibSQL } from "@prisma/adapter-libsql";
@@ -56,4 +56,21 @@ test("db push rebuilds the parent table and keeps every row", async () => {
 test("foreign keys still cascade", async () => {
   await prisma.user.delete({ where: { id: 1 } });
   assert.equal(await prisma.post.count(), 0);
+});
+
+test("db push removes a referenced model only after its relation", async () => {
+  await prisma.user.create({ data: { id: 1, name: "Ada", posts: { create: [{ id: 1 }] } } });
+  const push = ["prisma", "db", "push", "--skip-generate", "--accept-data-loss"];
+  const withoutRelation = readFileSync(path.join(project.directory, "schema.prisma"), "utf8")
+    .replace(/^ +(posts|author) .*\n/gm, "");
+  const withoutModel = withoutRelation.replace(/model User \{[^}]*\}/, "");
+  writeFileSync(path.join(project.directory, "schema.prisma"), withoutModel);
+  assert.match(project.runProgram(...push).output, /remove that foreign key/);
+  assert.equal(await prisma.user.count(), 1);
+  for (const schema of [withoutRelation, withoutModel]) {
+    writeFileSync(path.join(project.directory, "schema.prisma"), schema);
+    project.requireSuccess(...push);
+  }
+  assert.deepEqual(await prisma.$queryRaw`SELECT name FROM sqlite_schema WHERE name = 'User'`, []);
+  assert.equal(await prisma.post.count(), 1);
 });
