@@ -16,6 +16,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/control/action"
 	"bilberry.dev/bilberry/internal/control/directory"
+	"bilberry.dev/bilberry/internal/control/fork"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
@@ -25,8 +26,8 @@ import (
 
 const firstOwnershipEpoch = 1
 
-// NameRequest is the name of a new tenant.
-type NameRequest struct {
+// nameRequest is the name of a new tenant.
+type nameRequest struct {
 	Name string
 	// MayReuse allows Name to be that of a deleted tenant.
 	MayReuse bool
@@ -34,7 +35,7 @@ type NameRequest struct {
 	Creator manifest.Creator
 }
 
-func (r NameRequest) mayReplace(current *manifest.Manifest) bool {
+func (r nameRequest) mayReplace(current *manifest.Manifest) bool {
 	isOwnFork := r.Creator != (manifest.Creator{}) && catalog.MayReuseName(r.Creator, current)
 	return current.IsDeleted() && (r.MayReuse || isOwnFork)
 }
@@ -56,7 +57,7 @@ func (m *Manager) Create(ctx context.Context, name string, options adminapi.Crea
 
 func createFromFile(ctx context.Context, file *temporaryFile, name, reason string, pageSize int, doubleQuotedStrings bool) (*Tenant, error) {
 	shared := file.host
-	task := &creation{name: NameRequest{Name: name, MayReuse: true}}
+	task := &creation{name: nameRequest{Name: name, MayReuse: true}}
 	task.install = func(ctx context.Context, local *localCopy, request *backup.CreateRequest) (err error) {
 		request.Reason, request.PageSize, request.RefusesDoubleQuotedStrings = reason, pageSize, !doubleQuotedStrings
 		request.Owner.Start, err = local.Install(ctx, file.path, 0, shared.Clock.Now())
@@ -66,7 +67,7 @@ func createFromFile(ctx context.Context, file *temporaryFile, name, reason strin
 }
 
 // checkNameIsFree refuses a name early. Binding the name decides.
-func checkNameIsFree(ctx context.Context, shared *host, request NameRequest) error {
+func checkNameIsFree(ctx context.Context, shared *host, request nameRequest) error {
 	if err := catalog.ValidateNewName(request.Name); err != nil {
 		return err
 	}
@@ -88,7 +89,7 @@ func checkNameIsFree(ctx context.Context, shared *host, request NameRequest) err
 // creation makes a tenant. The stream learns of it first and the name is bound
 // last, so that recovery finds, and finishes or removes, an interrupted creation.
 type creation struct {
-	name NameRequest
+	name nameRequest
 	// install puts the database in the tenant's directory, and describes it in the request.
 	install func(context.Context, *localCopy, *backup.CreateRequest) error
 	// pin, if not nil, pins a fork's point. It runs from the check of the name until the name is bound.
@@ -110,7 +111,7 @@ func (c *creation) createTenant(ctx context.Context, shared *host) (*Tenant, err
 	}
 	err := shared.withExecutor(c.request.Tenant, func(creator *executor) error {
 		c.executor = creator
-		names := naming{executor: creator}
+		names := nameBinder{executor: creator}
 		return creator.runTask(ctx, lifecycle.Event{Kind: lifecycle.CreateRequested}, nil, action.Handlers{
 			lifecycle.InstallFiles:   action.ReportOutcome(c.installFiles),
 			lifecycle.CommitCreation: action.ReportOutcome(c.commitCreation),
@@ -199,7 +200,7 @@ func (c *creation) waitForSource(context.Context) (lifecycle.Event, error) {
 	if err := c.checking.Wait(); failure.IsDamage(err) && failure.CodeOf(pinErr) != failure.PointExpired {
 		return lifecycle.Event{Kind: lifecycle.SourceLost}, err
 	}
-	return classifyPin(pinErr, c.name.Name)
+	return fork.ClassifyPin(pinErr, c.name.Name)
 }
 
 // markDeleted ends a refused creation. No listing shows its backup, which would hold imported data or pin a fork's source.

@@ -27,7 +27,9 @@ func (t *Tenant) runDeletion(ctx context.Context) error {
 	}
 	detached := t.newDetachment()
 	defer t.startNameMarkerUpdate()
-	defer t.host.tasks.Go(t.shareBaseIfDeleted)
+	defer t.host.tasks.Go(func(ctx context.Context) {
+		t.host.forks.ShareBaseIfDeleted(ctx, t.getBackup(), t.executor.local.IsHydrated())
+	})
 	return t.runTask(ctx, lifecycle.DeleteRequested, action.Handlers{
 		lifecycle.Detach: action.ReportOutcome(detached.Detach),
 		lifecycle.MarkDeleted: func(context.Context) (lifecycle.Event, error) {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -16,7 +15,9 @@ import (
 	"bilberry.dev/bilberry/internal/control/action"
 	"bilberry.dev/bilberry/internal/control/admission"
 	"bilberry.dev/bilberry/internal/control/cluster"
+	"bilberry.dev/bilberry/internal/control/fork"
 	"bilberry.dev/bilberry/internal/control/localcopy"
+	"bilberry.dev/bilberry/internal/control/ownercall"
 	"bilberry.dev/bilberry/internal/control/transfer"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
@@ -49,8 +50,8 @@ type host struct {
 	handoffs      handoffVersions
 	inherited     inheritedManifests
 	history       *admission.History
-	// repeatedReports has a key for each running call of repeatDamageReport.
-	repeatedReports sync.Map
+	owners        ownercall.Client
+	forks         *fork.Service
 	// recoveries bounds the databases that open in the background, and readBacks the verifications before evictions.
 	recoveries, readBacks *semaphore.Weighted
 }
@@ -73,6 +74,8 @@ func newHost(ctx context.Context, options Options) *host {
 		recoveries:    semaphore.NewWeighted(recoveryConcurrency),
 		readBacks:     semaphore.NewWeighted(readBackConcurrency),
 	}
+	shared.owners = ownercall.Client{Store: options.Store, Router: options.Router, Membership: options.Membership}
+	shared.forks = &fork.Service{Owners: shared.owners, Tasks: shared.tasks}
 	shared.pastPoints = pastsql.NewPool(shared.tasks)
 	shared.copies = localcopy.NewDisk(localcopy.Options{
 		Config: options.Config, FS: options.FS, Store: options.Store, Log: options.Log, Leader: options.Leader,

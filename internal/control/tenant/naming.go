@@ -25,11 +25,11 @@ const holderTimeout = 5 * time.Second
 
 type bindFunc func(context.Context, objectstore.Store, string, chain.TenantID) error
 
-// naming binds and releases the name of an executor's loaded tenant.
-type naming struct{ executor *executor }
+// nameBinder binds and releases the name of an executor's loaded tenant.
+type nameBinder struct{ executor *executor }
 
 // bindName reports the result of bind as an event.
-func (n naming) bindName(ctx context.Context, bind bindFunc) (lifecycle.Event, error) {
+func (n nameBinder) bindName(ctx context.Context, bind bindFunc) (lifecycle.Event, error) {
 	tenant := n.executor.getTenant()
 	switch err := bind(ctx, tenant.host.Store, tenant.name, tenant.id); {
 	case failure.CodeOf(err) == failure.TenantExists:
@@ -47,7 +47,7 @@ func (n naming) bindName(ctx context.Context, bind bindFunc) (lifecycle.Event, e
 }
 
 // recordName makes the binding a recorded fact, in the manifest and in the name's holder.
-func (n naming) recordName(ctx context.Context) error {
+func (n nameBinder) recordName(ctx context.Context) error {
 	tenant := n.executor.getTenant()
 	pending := tenant.getBackup().Manifest().PendingName
 	if pending == nil {
@@ -130,7 +130,7 @@ func (t *Tenant) repairListings(ctx context.Context) {
 	}
 }
 
-func (n naming) markDeleted(context.Context) error {
+func (n nameBinder) markDeleted(context.Context) error {
 	tenant := n.executor.getTenant()
 	return action.MarkPartialEffect(tenant.commitChange(func(next *manifest.Manifest) error {
 		// The retention stays, unlike that of a refused creation, because this one may have been acknowledged.
@@ -152,7 +152,7 @@ func (t *Tenant) setDeletedAt(next *manifest.Manifest) error {
 }
 
 // checkName repairs the binding of tenant unless bound, the tenant that an audit found in it, is the expected one.
-func (n naming) checkName(ctx context.Context, tenant *Tenant, bound chain.TenantID) (isRepaired bool, err error) {
+func (n nameBinder) checkName(ctx context.Context, tenant *Tenant, bound chain.TenantID) (isRepaired bool, err error) {
 	defer tenant.repairListings(ctx)
 	defer tenant.storeLoadBound(ctx)
 	if bound != tenant.id || !n.executor.GetState().HoldsName() {
@@ -174,7 +174,7 @@ func (n naming) checkName(ctx context.Context, tenant *Tenant, bound chain.Tenan
 }
 
 // bindIfStillLive reads the manifest first, because a former owner may not know that the tenant was deleted.
-func (n naming) bindIfStillLive(ctx context.Context, store objectstore.Store, name string, id chain.TenantID) error {
+func (n nameBinder) bindIfStillLive(ctx context.Context, store objectstore.Store, name string, id chain.TenantID) error {
 	switch current, err := catalog.ReadVerified(ctx, store, id); {
 	case err != nil:
 		return failure.Errorf(failure.Unavailable, "confirm that tenant %q is not deleted: %w", name, err)
@@ -186,7 +186,7 @@ func (n naming) bindIfStillLive(ctx context.Context, store objectstore.Store, na
 
 // bindLoadedTenant binds the name of a tenant that an earlier process created. One without a transaction of its own
 // may be an interrupted creation that the client has repeated, so it must not hide the backup of that repetition.
-func (n naming) bindLoadedTenant(ctx context.Context, store objectstore.Store, name string, id chain.TenantID) error {
+func (n nameBinder) bindLoadedTenant(ctx context.Context, store objectstore.Store, name string, id chain.TenantID) error {
 	tenant := n.executor.getTenant()
 	if current := tenant.getBackup().Manifest(); current.PendingName != nil || tenant.log.Head() == current.OldestBase() {
 		return catalog.BindNameIfNewest(ctx, store, name, id)

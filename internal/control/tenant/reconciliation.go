@@ -10,6 +10,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/action"
 	"bilberry.dev/bilberry/internal/control/cluster"
+	"bilberry.dev/bilberry/internal/control/fork"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/control/transfer"
 	"bilberry.dev/bilberry/internal/format/manifest"
@@ -60,7 +61,7 @@ func (h *host) CleanUpTenant(ctx context.Context, id chain.TenantID) {
 }
 
 func (r *reconciliation) listHandlers() action.Handlers {
-	shared, id, names := r.executor.host, r.executor.id, naming{executor: r.executor}
+	shared, id, names := r.executor.host, r.executor.id, nameBinder{executor: r.executor}
 	return action.Handlers{
 		lifecycle.Inspect:       r.inspectTenant,
 		lifecycle.FenceCreation: r.fenceCreation,
@@ -77,8 +78,10 @@ func (r *reconciliation) listHandlers() action.Handlers {
 		lifecycle.CommitClaimWithoutDatabase: func(ctx context.Context) (lifecycle.Event, error) {
 			return r.commitClaim(ctx, false)
 		},
-		lifecycle.Load:      r.loadTenant,
-		lifecycle.PinSource: r.pinSource,
+		lifecycle.Load: r.loadTenant,
+		lifecycle.PinSource: func(ctx context.Context) (lifecycle.Event, error) {
+			return fork.ClassifyPin(shared.forks.PinIfMissing(ctx, r.current.Manifest), r.current.Manifest.Name)
+		},
 		lifecycle.BindName: func(ctx context.Context) (lifecycle.Event, error) {
 			return names.bindName(ctx, r.bind)
 		},
@@ -210,32 +213,17 @@ func (r *reconciliation) loadTenant(ctx context.Context) (lifecycle.Event, error
 	if err != nil {
 		return action.ClassifyError(err)
 	}
-	if r.bind = (naming{executor: r.executor}).bindLoadedTenant; task.mayBeUndeleted {
+	if r.bind = (nameBinder{executor: r.executor}).bindLoadedTenant; task.mayBeUndeleted {
 		r.bind = catalog.RebindName
 	} else if wasNameHeld {
 		r.bind = keepNameIfStoreFails(r.bind)
 	}
 	if tenant := r.executor.getTenant(); result.Name != lifecycle.NamePending && task.current.Manifest.DependsOnSource() {
-		tenant.host.tasks.Go(func(ctx context.Context) { renewPin(ctx, tenant) })
+		tenant.host.tasks.Go(func(ctx context.Context) { tenant.host.forks.RenewPin(ctx, tenant.getBackup()) })
 	}
 	// A claim that reuses files does not read the backup, whose damage may be why no other node has claimed the tenant.
 	if r.claim != nil && r.hadCopy {
 		scheduleVerification(r.executor.getTenant(), r.claim)
 	}
 	return result, nil
-}
-
-// pinSource repeats the pin of a fork that has a manifest and no recorded name. The fork may be acknowledged, so an
-// existing pin counts although the source has expired or its owner is unreachable.
-func (r *reconciliation) pinSource(ctx context.Context) (lifecycle.Event, error) {
-	current := r.current.Manifest
-	if !current.DependsOnSource() {
-		return action.ClassifyError(nil)
-	}
-	shared, first := r.executor.host, current.Generations[0]
-	source, err := catalog.ReadVerified(ctx, shared.Store, first.Parent.Tenant)
-	if err == nil && !source.Manifest.HasPin(current.Tenant, first.Parent.Txid) {
-		err = pinParent(ctx, shared, current.Tenant, first, "")
-	}
-	return classifyPin(err, current.Name)
 }

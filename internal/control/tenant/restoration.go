@@ -70,7 +70,7 @@ func (t *Tenant) restoreFrom(
 		return restored, 0, failure.Errorf(failure.Conflict, "tenant %q: %w", t.name, action.RefusalError(lifecycle.TaskRunning))
 	}
 	defer t.restores.endRestore()
-	names := naming{executor: t.executor}
+	names := nameBinder{executor: t.executor}
 	if task.isUndeletion {
 		defer t.startNameMarkerUpdate()
 	}

@@ -87,7 +87,7 @@ func (r restoreTarget) openStoredPages(ctx context.Context, cache *blockcache.Ca
 	if r.isOwnPoint() {
 		options.OnDamage = r.tenant.getBackup().ReportRestoreDamage
 	} else {
-		options.OnDamage = newSourceDamageHandler(shared, r.reader.Manifest().Tenant)
+		options.OnDamage = shared.forks.NewDamageHandler(r.reader.Manifest().Tenant)
 	}
 	stored, err := r.reader.OpenPages(ctx, r.position, options)
 	if err != nil {

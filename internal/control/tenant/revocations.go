@@ -11,6 +11,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/control/ownercall"
 	"bilberry.dev/bilberry/internal/control/peer"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
@@ -70,7 +71,7 @@ func (t *Tenant) ReadRevocations(ctx context.Context, id chain.TenantID, name st
 	// A shared renewal may have begun too early for this request.
 	for !lease.coversRequest(arrivedAt) {
 		renewed := cache.renewals.DoChan(id.String(), func() (any, error) {
-			return t.host.renewRevocations(context.WithoutCancel(ctx), Reference{Name: name, ID: id})
+			return t.host.renewRevocations(context.WithoutCancel(ctx), ownercall.Reference{Name: name, ID: id})
 		})
 		select {
 		case <-ctx.Done():
@@ -86,11 +87,11 @@ func (t *Tenant) ReadRevocations(ctx context.Context, id chain.TenantID, name st
 }
 
 // renewRevocations asks the owner, which also answers in a store outage, and else the store, which also answers without an owner.
-func (h *host) renewRevocations(ctx context.Context, target Reference) (lease leasedRevocations, ownerErr error) {
+func (h *host) renewRevocations(ctx context.Context, target ownercall.Reference) (lease leasedRevocations, ownerErr error) {
 	ownerCtx, cancel := context.WithTimeout(ctx, revocationOwnerTimeout)
 	defer cancel()
 	lease.readAt = time.Now()
-	if lease.tokens, ownerErr = callOwner(ownerCtx, h, target, revocationsMethod, target.ID); ownerErr != nil {
+	if lease.tokens, ownerErr = ownercall.Call(ownerCtx, h.owners, target, revocationsMethod, target.ID); ownerErr != nil {
 		readAt := time.Now()
 		stored, err := h.readStoredRevocations(ctx, target.ID)
 		if err != nil {

@@ -128,7 +128,7 @@ func (s source) VerifyLocal(ctx context.Context) error {
 }
 
 func (s source) CheckName(ctx context.Context, bound chain.TenantID) (isRepaired bool, err error) {
-	return naming{executor: s.executor}.checkName(ctx, s.Tenant, bound)
+	return nameBinder{executor: s.executor}.checkName(ctx, s.Tenant, bound)
 }
 
 func (s source) OnOwnershipLost() { s.requestUnload(lifecycle.OwnershipLost) }
@@ -144,4 +144,20 @@ func (s source) OnExpired() {
 
 func (s source) requestUnload(cause lifecycle.EventKind) {
 	_ = s.runTask(s.host.tasks.Context(), cause, nil) // After a failure the lifecycle schedules a cleanup.
+}
+
+func (s source) CompactAncestors(ctx context.Context) {
+	s.host.forks.CompactAncestors(ctx, s.getBackup().Manifest())
+}
+
+func (s source) RequestPinCheck(ctx context.Context, id chain.TenantID) {
+	s.host.forks.RequestPinCheck(ctx, id)
+}
+
+func (s source) NotifyForkOfDamage(ctx context.Context, fork chain.TenantID) error {
+	return s.host.forks.NotifyForkOfDamage(ctx, fork)
+}
+
+func (s source) SendDamageReport(ctx context.Context, tenant chain.TenantID, keys []string) error {
+	return s.host.forks.SendDamageReport(ctx, tenant, keys)
 }

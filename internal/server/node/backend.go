@@ -7,6 +7,8 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/control/fork"
+	"bilberry.dev/bilberry/internal/control/ownercall"
 	"bilberry.dev/bilberry/internal/control/peer"
 	"bilberry.dev/bilberry/internal/control/tenant"
 	"bilberry.dev/bilberry/internal/format/manifest"
@@ -125,12 +127,12 @@ func (b backend) Fork(ctx context.Context, request api.ForkRequest) (api.Tenant,
 	if err != nil {
 		return nil, chain.Position{}, err
 	}
-	fork, position, err := manager.Fork(ctx, tenant.ForkRequest{
-		Source: tenant.Reference{Name: request.SourceName, ID: request.SourceID, Owner: request.SourceOwner},
-		Name:   tenant.NameRequest{Name: request.Name, MayReuse: request.MayReuseName, Creator: request.Creator},
-		Point:  request.Point, Lifetime: request.Lifetime, SharesLimits: request.SharesLimits,
+	created, position, err := manager.Fork(ctx, fork.Request{
+		Source: ownercall.Reference{Name: request.SourceName, ID: request.SourceID, Owner: request.SourceOwner},
+		Name:   request.Name, MayReuseName: request.MayReuseName, Creator: request.Creator,
+		Point: request.Point, Lifetime: request.Lifetime, SharesLimits: request.SharesLimits,
 	})
-	return apiTenant{fork, b.node}, position, err
+	return apiTenant{created, b.node}, position, err
 }
 
 func (b backend) ListTenants(

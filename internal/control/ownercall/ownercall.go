@@ -1,4 +1,5 @@
-package tenant
+// Package ownercall calls a method on whichever node owns a tenant.
+package ownercall
 
 import (
 	"context"
@@ -12,6 +13,7 @@ import (
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/peer"
 	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
 const (
@@ -28,19 +30,26 @@ type Reference struct {
 	Owner string
 }
 
-// callOwner calls the owner of target, and looks it up again while another node or none answers.
-func callOwner[Request, Response any](
-	ctx context.Context, shared *host, target Reference, method peer.Method[Request, Response], request Request,
+// Client finds and reaches the owners of tenants.
+type Client struct {
+	Store      objectstore.Store
+	Router     *cluster.Router
+	Membership *cluster.Membership
+}
+
+// Call calls the owner of target, and looks it up again while another node or none answers.
+func Call[Request, Response any](
+	ctx context.Context, client Client, target Reference, method peer.Method[Request, Response], request Request,
 ) (Response, error) {
 	isRetry := false
 	return backoff.Retry(ctx, func() (response Response, err error) {
 		defer func() { isRetry = true }()
 		if isRetry || target.Owner == "" {
-			if target.Owner, err = findOwner(ctx, shared, target, isRetry); err != nil {
+			if target.Owner, err = findOwner(ctx, client, target, isRetry); err != nil {
 				return response, backoff.Permanent(err)
 			}
 		}
-		response, err = cluster.Call(ctx, shared.Membership, target.Owner, method, request)
+		response, err = cluster.Call(ctx, client.Membership, target.Owner, method, request)
 		if code := failure.CodeOf(err); code != failure.NotOwner && code != failure.Unavailable {
 			return response, backoff.Permanent(err)
 		}
@@ -49,12 +58,12 @@ func callOwner[Request, Response any](
 		backoff.WithMaxElapsedTime(0))
 }
 
-func findOwner(ctx context.Context, shared *host, target Reference, refresh bool) (node string, _ error) {
-	location, err := shared.Router.Locate(ctx, target.Name, refresh)
+func findOwner(ctx context.Context, client Client, target Reference, refresh bool) (node string, _ error) {
+	location, err := client.Router.Locate(ctx, target.Name, refresh)
 	if location.Tenant == target.ID || (err != nil && failure.CodeOf(err) != failure.TenantNotFound) {
 		return location.Node, err
 	}
-	current, err := catalog.ReadManifest(ctx, shared.Store, target.ID)
+	current, err := catalog.ReadManifest(ctx, client.Store, target.ID)
 	if err != nil {
 		return "", err
 	}

@@ -1,4 +1,4 @@
-package tenant
+package fork
 
 import (
 	"context"
@@ -9,6 +9,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/peer"
+	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
 )
 
@@ -20,22 +21,18 @@ const (
 	ancestorCallConcurrency = 16
 )
 
-// CompactAncestors implements backup.Source. Without it a fork's repair would list
-// points as lost that an ancestor's log still has, and release its pin.
-func (s source) CompactAncestors(ctx context.Context) { s.callAncestors(ctx, compactTailMethod) }
-
-func (m *Manager) compactTail(ctx context.Context, id chain.TenantID) (struct{}, error) {
-	tenant, err := m.Load(ctx, id)
+func (load Loader) compactTail(ctx context.Context, id chain.TenantID) (struct{}, error) {
+	tenant, err := load(ctx, id)
 	if err == nil {
-		err = tenant.getBackup().CompactTail(ctx)
+		err = tenant.GetBackup().CompactTail(ctx)
 	}
 	return struct{}{}, err
 }
 
-// callAncestors calls the owner of each tenant whose objects t reads. A source that is a shared
+// CompactAncestors calls the owner of each tenant whose objects the fork of current reads. Without it a fork's
+// repair would list points as lost that an ancestor's log still has, and release its pin. A source that is a shared
 // fork does not check those of its own source. If a call fails, that tenant's audit still finds the damage.
-func (t *Tenant) callAncestors(ctx context.Context, method peer.Method[chain.TenantID, struct{}]) {
-	current := t.getBackup().Manifest()
+func (s *Service) CompactAncestors(ctx context.Context, current *manifest.Manifest) {
 	if !current.DependsOnSource() {
 		return
 	}
@@ -46,31 +43,31 @@ func (t *Tenant) callAncestors(ctx context.Context, method peer.Method[chain.Ten
 	base := current.Generations[0]
 	for _, id := range append([]chain.TenantID{base.Parent.Tenant}, base.Ancestors...) {
 		group.Go(func() error {
-			return t.callAncestor(ctx, id, method)
+			return s.callAncestor(ctx, id, compactTailMethod)
 		})
 	}
 	_ = group.Wait()
 }
 
-func (t *Tenant) callAncestor(ctx context.Context, id chain.TenantID, method peer.Method[chain.TenantID, struct{}]) error {
-	ancestor, err := catalog.ReadManifest(ctx, t.host.Store, id)
+func (s *Service) callAncestor(ctx context.Context, id chain.TenantID, method peer.Method[chain.TenantID, struct{}]) error {
+	ancestor, err := catalog.ReadManifest(ctx, s.Owners.Store, id)
 	if err == nil {
-		_, err = cluster.Call(ctx, t.host.Membership, ancestor.Manifest.Owner.Stream.Node, method, id)
+		_, err = cluster.Call(ctx, s.Owners.Membership, ancestor.Manifest.Owner.Stream.Node, method, id)
 	}
 	return err
 }
 
 // RequestPinCheck implements pins.SourceNotifier. If the call fails, the scheduled check releases the pin.
-func (s source) RequestPinCheck(ctx context.Context, id chain.TenantID) {
+func (s *Service) RequestPinCheck(ctx context.Context, id chain.TenantID) {
 	ctx, cancel := context.WithTimeout(ctx, ancestorCallTimeout)
 	defer cancel()
 	_ = s.callAncestor(ctx, id, checkPinsMethod)
 }
 
-func (m *Manager) checkPins(ctx context.Context, id chain.TenantID) (struct{}, error) {
-	tenant, err := m.Load(ctx, id)
+func (load Loader) checkPins(ctx context.Context, id chain.TenantID) (struct{}, error) {
+	tenant, err := load(ctx, id)
 	if err == nil {
-		tenant.getBackup().RequestPinCheck()
+		tenant.GetBackup().RequestPinCheck()
 	}
 	return struct{}{}, err
 }

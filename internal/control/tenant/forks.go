@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"bilberry.dev/bilberry/internal/backup"
 	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/backup/retention"
 	"bilberry.dev/bilberry/internal/base/adminapi"
@@ -13,7 +14,9 @@ import (
 	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/control/action"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
+	"bilberry.dev/bilberry/internal/control/ownercall"
 	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/catalog"
 )
 
@@ -28,7 +31,7 @@ func (t *Tenant) GetShare() manifest.Share {
 // ReadCreatorTokens returns the current revocation state of the creator's tenant, whose name is tenantName.
 func (t *Tenant) ReadCreatorTokens(ctx context.Context, tenantName string) (manifest.Tokens, error) {
 	id := t.GetCreator().Tenant
-	return callOwner(ctx, t.host, Reference{Name: tenantName, ID: id}, tokensMethod, id)
+	return ownercall.Call(ctx, t.host.owners, ownercall.Reference{Name: tenantName, ID: id}, tokensMethod, id)
 }
 
 func (m *Manager) readTokens(ctx context.Context, id chain.TenantID) (manifest.Tokens, error) {
@@ -94,16 +97,16 @@ func (t *Tenant) Reset(
 	if !isFork {
 		return restored, 0, failure.Errorf(failure.InvalidRequest, "tenant %q is not a fork, so it has no source", t.name)
 	}
-	source := Reference{Name: origin.TenantName, ID: origin.Tenant}
+	source := ownercall.Reference{Name: origin.TenantName, ID: origin.Tenant}
 	return t.restoreFrom(ctx, t.refuseUndeletion(func(ctx context.Context) (*restore.Reader, chain.Position, error) {
-		resolved, err := callOwner(ctx, t.host, source, resolveMethod, resolveRequest{source.ID, point})
+		resolved, err := t.host.forks.ResolveBase(ctx, source, point)
 		if err == nil && resolved.Manifest.IsDeleted() && !mayUseDeleted {
 			err = failure.Errorf(failure.Conflict, "the source %q of fork %q is deleted", source.Name, t.name)
 		}
 		if err != nil {
 			return nil, chain.Position{}, err
 		}
-		return resolved.newReader(t.host.Store), resolved.Position, nil
+		return resolved.NewReader(t.host.Store), resolved.Position, nil
 	}))
 }
 
@@ -159,4 +162,36 @@ func (c *localCopy) restoreShare(current *manifest.Manifest) error {
 		return c.WriteShare(owner)
 	}
 	return nil
+}
+
+// reportReadDamage is a restore.DamageHandler for a read of t's own backup. Such a read can outlast a move,
+// and so can the confirmation of its report. The report then goes to the current owner.
+func (t *Tenant) reportReadDamage(err error, bypassed ...manifest.Damage) {
+	forwardIfClosed := func(ctx context.Context) bool {
+		isClosed := t.requests.getClosedError() != nil
+		if isClosed && ctx.Err() == nil {
+			t.host.forks.ReportDamage(ctx, t.id, err, bypassed...)
+		}
+		return isClosed
+	}
+	if forwardIfClosed(t.host.tasks.Context()) {
+		return
+	}
+	t.getBackup().ReportRestoreDamage(err, bypassed...)
+	t.host.tasks.Go(func(ctx context.Context) {
+		if t.getBackup().HandleDamageReport(ctx, nil) != nil && t.requests.waitUntilOpen(ctx) != nil {
+			forwardIfClosed(ctx)
+		}
+	})
+}
+
+// forkParty implements fork.Tenant.
+type forkParty struct{ *Tenant }
+
+func (p forkParty) GetBackup() *backup.Tenant        { return p.getBackup() }
+func (p forkParty) GetTail() stream.Tail             { return p.host.Stream.Tail(p.id) }
+func (p forkParty) GetResourceOwner() resource.Owner { return p.share }
+
+func (p forkParty) ResolvePoint(ctx context.Context, point chain.Point) (chain.Position, error) {
+	return p.resolvePoint(ctx, p.host.Store, point)
 }

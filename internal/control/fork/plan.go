@@ -1,0 +1,116 @@
+package fork
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"bilberry.dev/bilberry/internal/backup"
+	"bilberry.dev/bilberry/internal/backup/restore"
+	"bilberry.dev/bilberry/internal/backup/retention"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/ownercall"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/catalog"
+)
+
+const (
+	// maxSharedLifetime bounds the time for which a fork shares the damage of its source's objects.
+	maxSharedLifetime = 7 * 24 * time.Hour
+	// maxSharedDepth bounds the manifests and indexes that one read needs. A deeper fork takes a snapshot.
+	maxSharedDepth = 128
+	// maxPinCount keeps a manifest under 1 MB.
+	maxPinCount = 5000
+)
+
+// Request describes a new fork.
+type Request struct {
+	Source ownercall.Reference
+	Point  chain.Point
+	Name   string
+	// MayReuseName allows Name to be that of a deleted tenant.
+	MayReuseName bool
+	// Creator is the owner token that asks for the fork, if any.
+	Creator manifest.Creator
+	// Lifetime, if not zero, is the time after which the fork is deleted.
+	Lifetime time.Duration
+	// SharesLimits makes the fork use the source's share of a node's resources.
+	SharesLimits bool
+}
+
+// Plan is the part of a creation that is particular to a fork.
+type Plan struct {
+	Base    Base
+	service *Service
+	request Request
+	origin  *manifest.Origin
+}
+
+// PlanFork resolves the point of request. defaultRetention is this node's setting.
+func (s *Service) PlanFork(ctx context.Context, request Request, defaultRetention time.Duration) (*Plan, error) {
+	base, err := s.ResolveBase(ctx, request.Source, request.Point)
+	if err != nil {
+		return nil, err
+	}
+	return s.newPlan(request, base, defaultRetention)
+}
+
+func (s *Service) newPlan(request Request, base Base, defaultRetention time.Duration) (*Plan, error) {
+	plan := &Plan{Base: base, service: s, request: request, origin: &manifest.Origin{
+		Tenant: base.Parent.Tenant, TenantName: base.Parent.TenantName, Txid: base.Parent.Txid, Creator: request.Creator,
+	}}
+	if request.Lifetime > 0 {
+		plan.origin.PermanentRetention = retention.ChooseForFork(base.Manifest.Retention, defaultRetention)
+	}
+	if plan.isShared() && base.PinCount >= maxPinCount {
+		return nil, failure.Errorf(failure.Conflict,
+			"%d forks share the objects of tenant %q, which is the limit; a deleted one counts until its backup expires",
+			maxPinCount, request.Source.Name)
+	}
+	return plan, nil
+}
+
+func (p *Plan) listAncestors() []chain.TenantID {
+	return p.Base.Manifest.ListAncestors(p.Base.Position.Txid)
+}
+
+// IsPointLost reports whether the source has recorded damage on the way to the point.
+// Only a full restore shows whether the point can still be read.
+func (p *Plan) IsPointLost() bool {
+	_, isLost := p.Base.Manifest.FindLostRange(p.Base.Position.Txid)
+	return isLost || p.Base.Manifest.Protection() == manifest.Unrepairable
+}
+
+func (p *Plan) isShared() bool {
+	lifetime := p.request.Lifetime
+	return lifetime > 0 && lifetime <= maxSharedLifetime && len(p.listAncestors()) < maxSharedDepth && !p.IsPointLost()
+}
+
+// PinBase has the source keep the point for fork, and enters fork in the source's listing.
+func (p *Plan) PinBase(ctx context.Context, fork chain.TenantID) error {
+	entry := catalog.ForkEntry{Source: p.request.Source.ID, Fork: fork, Name: p.request.Name, TokenID: p.origin.Creator.TokenID}
+	base := manifest.Generation{Parent: &p.Base.Parent, IsShared: p.isShared()}
+	var writes errgroup.Group
+	writes.Go(func() error { return entry.Write(ctx, p.service.Owners.Store) })
+	return cmp.Or(p.service.pinParent(ctx, fork, base, p.request.Source.Owner), writes.Wait())
+}
+
+// DescribeFork sets the fields of request that follow from the source.
+func (p *Plan) DescribeFork(request *backup.CreateRequest) {
+	source, parent := p.Base.Manifest, p.Base.Parent
+	request.Reason, request.Parent, request.SourceRetention = manifest.ReasonFork, &parent, source.Retention
+	request.PageSize, request.Owner.Start, request.Lifetime = source.PageSize, p.Base.Position, p.request.Lifetime
+	if request.IsShared = p.isShared(); request.IsShared {
+		request.Ancestors = p.listAncestors()
+	}
+	request.Origin, request.RefusesDoubleQuotedStrings = p.origin, !source.AllowsDoubleQuotedStrings()
+}
+
+// NewReader returns a reader of the fork that request creates, which needs no object of that fork.
+func (p *Plan) NewReader(request *backup.CreateRequest) *restore.Reader {
+	first := manifest.Generation{ID: "(new)", Parent: request.Parent, Base: p.Base.Position}
+	return p.Base.NewReader(p.service.Owners.Store).NewForkReader(request.Tenant, request.Name, first)
+}
