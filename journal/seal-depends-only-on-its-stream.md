@@ -20,7 +20,7 @@ What stays of the old writer is one blocking register write before each pack, un
 
 A wrong guess: the owner should fail with `not_backed_up` while a range is unpublished. With packs refused, the store then said `timestamp_uncertain` and the owner did not. The owner now adds its unpublished ranges to the reader.
 
-**Limit.** A node can learn of a range after the tenant has left. Until its call reaches the new owner, a timestamp can be wrong, as it could before the record's write. If that node stops first, the call waits for the abandonment of its stream. That is [j20](bugs/j20-range-found-after-a-move.md), whose test also found two cases that stayed wrong for good.
+**Limit.** A node can learn of a range after the tenant has left. A timestamp was wrong until its call reached the new owner. That is [j20](bugs/j20-range-found-after-a-move.md), which the handoff now closes. Its test also found two cases that stayed wrong for good.
 
 ## A pause before a crash
 
@@ -58,7 +58,7 @@ One node N, a store S and a client. Let T be true time.
 
 A node's inputs are its disk, its wall clock, its monotonic clock, the store's objects and headers, and messages. The disk and the objects are equal, because both were last written in step 1. The monotonic clock starts anew with the machine. The wall clock and `Date` are equal by construction, and a client's request has no time. With more nodes, let all be down in step 2, and their messages are equal too. So N answers step 5 alike in both. P3 requires txid 2 in the healthy execution, where a refusal would be a refusal after every clean restart. In the faulty one, txid 1 was the latest at T = 160. No algorithm is right in both, so time is defined as the store's. A step of every clock while any node runs is different: its monotonic clock shows it, and that is still refused.
 
-**Independent review.** The two executions are not refuted if N's machine reboots in step 2, at the same interval before step 3. File times, `Last-Modified`, certificates and tokens all come from the same two clocks, and the kernel's synchronisation flags can be equal. But the entry drew a wider conclusion, "while no node runs". If only the process stops, the kernel's boot id is unchanged and its uptime has advanced by 40 s in one execution and 60 s in the other. A node could save both with `confirmed_time`, and treat the difference as a jump. That is a new input of `node.Environment` and of the clock's vote, so it is not built. A2 now names machines that are off, and the rest stays the known issue j9, with an expected-failure test.
+**Independent review.** The two executions are not refuted if N's machine reboots in step 2, at the same interval before step 3. File times, `Last-Modified`, certificates and tokens all come from the same two clocks, and the kernel's synchronisation flags can be equal. But the entry drew a wider conclusion, "while no node runs". If only the process stops, the kernel's boot id is unchanged and its uptime has advanced by 40 s in one execution and 60 s in the other. A node could save both with `confirmed_time`, and treat the difference as a jump. It [now does](bugs/j9-silent-clock-errors.md), and A2 names machines that are off.
 
 **The width of the refusal** follows from the same kind of argument. A commit at recorded time t, followed by an outage of 60 s and a downtime of 5 s, equals a pause of 5 s before it and no downtime. So every timestamp of the outage is ambiguous by up to the downtime, and no rule that refuses only the downtime is right. The recovery also ends with a quorum, so a member that is silent then counts as one that did not survive. In 25 kills and restarts of an owner with three busy tenants, no timestamp was refused.
 

@@ -66,6 +66,13 @@ func (b *Bounded) WatchAnswers() (answeredAt time.Time, nextAnswer <-chan struct
 	return b.readings.answeredAt, b.answered.GetChannel()
 }
 
+// BoundTrueTime returns the latest true time that the last answer of the store allows, however slow it was.
+func (b *Bounded) BoundTrueTime() chain.Time {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return chain.Time(time.Since(b.origin) + b.readings.answeredHigh)
+}
+
 // IsCheckedSince reports whether the answer to a request that was sent at or after startTime has shown a pause, or ruled one out.
 func (b *Bounded) IsCheckedSince(startTime time.Time) bool {
 	b.mutex.Lock()

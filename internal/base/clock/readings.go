@@ -49,6 +49,8 @@ type readings struct {
 	// answeredAt is when the last request that the store answered was sent.
 	// checkedAt is the same for an answer that showed a pause, or ruled one out.
 	answeredAt, checkedAt time.Time
+	// answeredHigh is the upper bound of the store's offset that the answer at answeredAt gives by itself.
+	answeredHigh offset
 	// store is nil until the store has answered.
 	store           *reading
 	hasStoreStepped bool
@@ -95,7 +97,7 @@ func (r *readings) setStore(next reading, current *decision) (hasChanged, hasSte
 // recordAnswer follows setStore and the election.
 func (r *readings) recordAnswer(answer reading, elected offset) {
 	if answer.sentAt.After(r.answeredAt) {
-		r.answeredAt = answer.sentAt
+		r.answeredAt, r.answeredHigh = answer.sentAt, answer.high
 	}
 	if answer.sentAt.After(r.checkedAt) && (answer.rulesOutPause(elected) || r.store.contradicts(elected)) {
 		r.checkedAt = answer.sentAt

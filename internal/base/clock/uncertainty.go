@@ -43,6 +43,9 @@ func (r UncertainRange) HasSameDirection(other UncertainRange) bool {
 
 // Covers reports whether other adds nothing to r.
 func (r UncertainRange) Covers(other UncertainRange) bool {
+	if r.Until == r.First && other == (UncertainRange{First: r.First, Last: r.Last, Offset: r.Offset}) {
+		return true // Several owners may state the range of a handoff, and one of them has withdrawn it.
+	}
 	return r.First <= other.First && r.Last >= other.Last &&
 		r.HasSameDirection(other) && r.Offset.Abs() >= other.Offset.Abs() &&
 		r.IsProvisional() == other.IsProvisional() && r.Until >= other.Until && r.Since <= other.Since

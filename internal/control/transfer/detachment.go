@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"context"
+	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/control/action"
@@ -14,7 +15,8 @@ type Detachment struct {
 	service *Service
 	tenant  Detachable
 	// end is nil until the log has the detach entry. Its Start and ClosedTime are where the transactions end.
-	end *manifest.Ownership
+	end     *manifest.Ownership
+	endedAt time.Time
 }
 
 // NewDetachment returns the Detachment of one task of tenant.
@@ -39,7 +41,7 @@ func (d *Detachment) Detach(ctx context.Context) (err error) {
 	if end.ClosedTime, err = tenant.GetLog().Detach(end.Epoch, tenant.GetLog().Head()); err != nil {
 		return err
 	}
-	end.Start, d.end = tenant.GetLog().Head(), &end
+	end.Start, d.end, d.endedAt = tenant.GetLog().Head(), &end, time.Now()
 	return tenant.PublishTail(ctx)
 }
 

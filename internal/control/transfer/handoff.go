@@ -156,7 +156,7 @@ func (h *handoff) attachTarget(ctx context.Context) error {
 	attachCtx, cancel := progress.WithStallTimeout(ctx, attachTimeout)
 	defer cancel()
 	progress.ExpectStepDuration(attachCtx, h.service.Stream.PackLatency())
-	_, err := cluster.Call(attachCtx, h.service.Membership, h.node, attachMethod, attachRequest{h.tenant.ID(), h.owner})
+	_, err := cluster.Call(attachCtx, h.service.Membership, h.node, attachMethod, h.newJoinRequest())
 	return err
 }
 

@@ -129,7 +129,7 @@ func (s *Service) isDraining() bool { return s.Membership.Self().Draining }
 const (
 	copyMethod    peer.Method[chain.TenantID, chain.StreamID] = "copy"
 	prepareMethod peer.Method[chain.TenantID, chain.StreamID] = "prepare"
-	attachMethod  peer.Method[attachRequest, struct{}]        = "attach"
+	attachMethod  peer.Method[joinRequest, struct{}]          = "attach"
 	openMethod    peer.Method[chain.TenantID, struct{}]       = "open"
 )
 
@@ -137,7 +137,7 @@ const (
 func HandlePeers(server *peer.Server, getService func() (*Service, error)) {
 	peer.HandleWith(server, getService, copyMethod, (*Service).copyForMove)
 	peer.HandleWith(server, getService, prepareMethod, (*Service).prepareForMove)
-	peer.HandleWith(server, getService, attachMethod, (*Service).attachForMove)
+	peer.HandleWith(server, getService, attachMethod, (*Service).joinForMove)
 	peer.HandleWith(server, getService, openMethod, (*Service).openAfterMove)
 	peer.HandleWith(server, getService, confirmUnloadedMethod, (*Service).confirmUnloaded)
 	peer.HandleWith(server, getService, commitHandoffMethod, (*Service).commitHandoff)

@@ -13,6 +13,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/log/logfile"
+	"bilberry.dev/bilberry/internal/store/timerecord"
 )
 
 // Leader is the replicated log of the current stream epoch.
@@ -34,6 +35,9 @@ type TimeObserver interface {
 	ObserveAttach(tenant chain.TenantID, headTime, now chain.Time)
 	BoundError() clock.ErrorBound
 	ListUnstoredOf(tenant chain.TenantID) (ranges []clock.UncertainRange, isComplete bool)
+	ReadMoment() timerecord.Moment
+	ListUnchecked(tenant chain.TenantID, detachedAt time.Time, headTime, uncheckedAfter chain.Time) []timerecord.UncheckedCommits
+	InheritUnchecked(tenant chain.TenantID, unchecked []timerecord.UncheckedCommits, received timerecord.Moment)
 }
 
 // Log is the current epoch's log together with what earlier epochs retained.

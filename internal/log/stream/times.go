@@ -37,6 +37,16 @@ func (w *Writer) ListUncertainTimes(tenant chain.TenantID) []clock.UncertainRang
 	return w.pendingRanges[tenant]
 }
 
+// GetUncheckedAfter returns pack.Times.UncheckedAfter of the last published pack.
+func (w *Writer) GetUncheckedAfter() chain.Time {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.index.Times == nil {
+		return 0
+	}
+	return w.index.Times.UncheckedAfter
+}
+
 func (w *Writer) getPendingRanges() pack.TenantRanges {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

@@ -26,8 +26,8 @@ func (e ClockEvidence) findFirstUnchecked(span timeSpan) (first chain.Time, isFo
 	return first, e.MembersSince == 0 || first < e.MembersSince
 }
 
-// moment is one reading of the node's time and of the monotonic clock.
-type moment struct {
+// Moment is one reading of the node's time and of the monotonic clock.
+type Moment struct {
 	time      chain.Time
 	monotonic time.Time
 }

@@ -25,6 +25,7 @@ const (
 type Clock interface {
 	Now() chain.Time
 	BoundError() clock.ErrorBound
+	BoundTrueTime() chain.Time
 	HasUncheckedStep() bool
 	IsCheckedSince(startTime time.Time) bool
 	ObserveReplica(replicaTime chain.Time)
@@ -43,7 +44,7 @@ type Recorder struct {
 
 	store objectstore.Store
 	// lastComplete is the last moment at which every range was stored.
-	lastComplete atomic.Pointer[moment]
+	lastComplete atomic.Pointer[Moment]
 
 	mutex   sync.Mutex
 	tenants map[chain.TenantID]*tenantTimes
@@ -61,8 +62,13 @@ type tenantTimes struct {
 	id chain.TenantID
 	// first and last bound the commit times that this process assigned.
 	first, last chain.Time
-	// held covers the commits whose times are ahead of the clock, since commit times never decrease.
-	held      []clock.UncertainRange
+	// held has the ranges that are not the node's: of commits whose times are ahead of the clock, since
+	// commit times never decrease, of commits after a jump back, and of a former owner's commits.
+	held []clock.UncertainRange
+	// unchecked has the spans that a handoff has sent or received. They end at or before uncheckedEnd.
+	unchecked    []uncheckedSpan
+	uncheckedEnd chain.Time
+	// stored has the ranges that a published pack has had.
 	stored    []clock.UncertainRange
 	isChanged bool
 	changedAt time.Time
@@ -79,14 +85,14 @@ func (r *Recorder) ObserveCommit(tenant chain.TenantID, commitTime, now chain.Ti
 	defer r.mutex.Unlock()
 	times := r.markChanged(tenant, commitTime)
 	lead := time.Duration(commitTime - now)
+	// If a jump back was wrong, true time has passed commitTime. Doubling keeps the writes few.
+	if lag := r.MeasureSetback() - lead; lag > clock.Resolution {
+		times.addHeld(commitTime, commitTime, clock.Resolution<<bits.Len64(uint64(lag/clock.Resolution)))
+	}
 	if lead <= clock.Resolution {
 		return
 	}
 	times.addHeld(commitTime, commitTime, -lead)
-	// If the jump back was wrong, true time has passed commitTime. Doubling keeps the writes few.
-	if lag := r.MeasureSetback() - lead; lag > clock.Resolution {
-		times.addHeld(commitTime, commitTime, clock.Resolution<<bits.Len64(uint64(lag/clock.Resolution)))
-	}
 	for _, uncertain := range r.ListUncertainRanges() {
 		// The clock may be behind, and its range does not reach this commit time.
 		if uncertain.IsProvisional() && uncertain.Offset > 0 {
@@ -137,13 +143,13 @@ func addBoundedRange(ranges []clock.UncertainRange, first, last chain.Time, offs
 }
 
 // listUnstored returns the ranges that contain a commit of the tenant which the stored ones do not cover.
-func (t *tenantTimes) listUnstored(nodeRanges []clock.UncertainRange) []clock.UncertainRange {
-	return slices.DeleteFunc(slices.Concat(nodeRanges, t.held), func(uncertain clock.UncertainRange) bool {
-		if (timeSpan{t.first, t.last}).excludesRange(uncertain) {
-			return true
-		}
-		uncertain.Last = min(uncertain.Last, t.last)
-		return uncertain.IsCoveredBy(t.stored)
+// It requires the mutex.
+func (r *Recorder) listUnstored(times *tenantTimes, nodeRanges []clock.UncertainRange) []clock.UncertainRange {
+	provisional := r.settleInherited(times)
+	ranges := slices.DeleteFunc(slices.Clone(nodeRanges), timeSpan{times.first, times.last}.excludesRange)
+	return slices.DeleteFunc(slices.Concat(provisional, times.held, ranges), func(uncertain clock.UncertainRange) bool {
+		uncertain.Last = min(uncertain.Last, times.last)
+		return uncertain.IsCoveredBy(times.stored)
 	})
 }
 
@@ -156,26 +162,29 @@ func (r *Recorder) ListUnstoredOf(tenant chain.TenantID) (ranges []clock.Uncerta
 		return nil, true
 	}
 	isComplete = !r.HasUncheckedStep()
-	return times.listUnstored(r.ListUncertainRanges()), isComplete
+	return r.listUnstored(times, r.ListUncertainRanges()), isComplete
 }
 
 // ListUnstored returns the ranges of every commit so far, except those that MarkStored has got.
 func (r *Recorder) ListUnstored() pack.TenantRanges {
-	start := &moment{r.Now(), time.Now()}
+	start := r.ReadMoment()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	unstored, nodeRanges := pack.TenantRanges{}, r.ListUncertainRanges()
 	for _, times := range r.takeCandidates(nodeRanges) {
 		times.isChanged = false
-		if ranges := times.listUnstored(nodeRanges); len(ranges) > 0 {
+		ranges := r.listUnstored(times, nodeRanges)
+		if len(ranges) > 0 {
 			unstored[times.id] = ranges
+		}
+		if len(ranges) > 0 || times.hasInheritedSpan() {
 			r.markChanged(times.id, times.last)
 		}
 	}
 	if len(unstored) > 0 {
 		return unstored
 	}
-	r.lastComplete.Store(start)
+	r.lastComplete.Store(&start)
 	return nil
 }
 
