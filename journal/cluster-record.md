@@ -62,9 +62,23 @@ With it, three redirects under writes, forks, deletions and moves lost none of 2
 
 **Two ways around the record.** `store promote` accepted a source at an unlisted URL or without anchors, so it could retire a replica and leave the original active. An empty disk founded a cluster on a copy that lacked `cluster.*` and `nodes/`, and served its tenants without a gap. Both are refused now.
 
+## An empty disk in an emptied bucket
+
+An empty disk that started before a running node had rewritten the record founded a new cluster. The running nodes then stopped serving, and two such disks created a second tenant of a live name, in 4 of 4 scenarios. The documented remedy, deleting `cluster.*`, left that tenant's name objects in place. The new node knows no peer, so only the store can tell it anything.
+
+| Option | Result |
+|-|-|
+| A command that founds a cluster | Certain, but every existing first start would wait for ever. Not built. |
+| The older cluster replaces a record that has no tenants | A redirected node would take over another cluster's bucket, and a creation can come first. Not built. |
+| The empty disk watches the bucket for 12 s | Built. A node with tenants writes a pack every 5 s, and every node polls the record every 10 s. A pack now refuses a founding too. The delay counts consecutive checks, so a store outage does not use it up. |
+
+Wrong guess: that this was all. With the delay, 4 of 4 scenarios still created the second tenant, 7 s after the deletion. The new nodes joined the right cluster as soon as its record was back, listed only each other in `nodes/`, and knew of no loss. Now the rewritten record lists its nodes from the first write and states `rewritten_at`, and a node that starts within 10 minutes treats that as a loss of its own.
+
+What remains has two executions in which the new node sees the same: a new bucket, and an emptied one that no running node reaches during the delay. `TestClusterThatMissedTheFoundingDelayLosesNoCommit` runs the second. The running nodes refuse the foreign record and keep their commits, also one that was never published, and they rebuild once the bucket is emptied again. Until then the name has a tenant in each cluster.
+
 ## Limits
 
-- A node on an empty disk that starts in an emptied bucket before any running node has rewritten the record founds a new cluster. The running nodes then wait, and their error names the remedy. It reads what it would read in a new bucket, and knows no peer. In a trial the remedy lost none of 246 acknowledged rows.
+- If no running node reaches an emptied bucket during `founding_delay`, an empty disk founds a cluster there (assumption A5).
 - The last copy lists the whole bucket, so the pause grows with the number of objects.
 
 ## Lines

@@ -39,6 +39,7 @@ type Config struct {
 	VerifyInterval     time.Duration `key:"verify_interval"`
 	SuspectTimeout     time.Duration `key:"suspect_timeout"`
 	FailoverTimeout    time.Duration `key:"failover_timeout" zero:"allowed"`
+	FoundingDelay      time.Duration `key:"founding_delay" zero:"allowed"`
 	Rebalance          bool          `key:"rebalance"`
 	LogReplicas        int           `key:"log_replicas" zero:"allowed"`
 	MaxLogBytes        int64         `key:"max_log_bytes"`
@@ -89,6 +90,7 @@ func Default() Config {
 		VerifyInterval:     24 * time.Hour,
 		SuspectTimeout:     2 * time.Second,
 		FailoverTimeout:    3 * time.Second,
+		FoundingDelay:      12 * time.Second,
 		Rebalance:          true,
 		LogReplicas:        2,
 		MaxLogBytes:        8 << 30,

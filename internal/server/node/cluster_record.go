@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/cluster"
@@ -27,6 +28,8 @@ const (
 	recordAuditInterval = 5 * time.Minute
 	// refusalPollInterval separates the checks of a node that waits for its record.
 	refusalPollInterval = time.Second
+	// rebuildDuration is how long after a rewrite of the record other nodes may still be rewriting their objects.
+	rebuildDuration = 10 * time.Minute
 	// maxRecordRetryDelay spreads the retries of nodes that change the record at once.
 	maxRecordRetryDelay = 500 * time.Millisecond
 )
@@ -37,6 +40,11 @@ type recordWatch struct {
 	store    objectstore.Store
 	binding  *storeBinding
 	location *peer.Location
+	// foundingDelay is how long a bucket must stay without a cluster before an empty disk founds one.
+	foundingDelay time.Duration
+	now           func() chain.Time
+	// onRebuild tells a starting node that the store has lost objects, which the nodes may still be rewriting.
+	onRebuild func(nodes []string)
 	// recheck starts a full check before the next poll.
 	recheck contextutil.Signal
 	// onRefusal ends the current incarnation.
@@ -46,6 +54,8 @@ type recordWatch struct {
 
 	// mutex serializes the checks, so that refusal is never replaced by an older result.
 	mutex contextutil.Mutex
+	// unclaimedCheckCount is the number of consecutive checks that have found no cluster in the bucket.
+	unclaimedCheckCount int
 }
 
 // getRefusal returns why the node must not serve, or nil. It does no I/O.
@@ -77,6 +87,8 @@ func (w *recordWatch) check(ctx context.Context, applicant applicant, nodes []st
 
 func (w *recordWatch) checkOnce(ctx context.Context, applicant applicant, nodes []string, prepareWrite func() error) error {
 	applicant.accepted = w.binding.clusterRecord.Load()
+	earlierCheckCount := w.unclaimedCheckCount
+	w.unclaimedCheckCount = 0
 	observed, err := clusterrecord.Observe(ctx, w.store)
 	if err == nil {
 		err = applicant.checkRecord(observed)
@@ -90,13 +102,16 @@ func (w *recordWatch) checkOnce(ctx context.Context, applicant applicant, nodes 
 	stored := observed.Stored
 	switch {
 	case observed.IsLost && applicant.accepted == nil:
-		if err = checkBucketIsUnclaimed(ctx, w.store, applicant); err == nil {
+		if err = checkBucketIsUnclaimed(ctx, w.store, applicant); err == nil && !applicant.isUpgrading {
+			err = w.checkFoundingDelay(earlierCheckCount)
+		}
+		if err == nil {
 			stored, err = clusterrecord.Activate(ctx, w.store, applicant.storeURL, stored, clusterrecord.NewRecord())
 		}
 	case observed.IsLost:
 		slog.Warn("the store has lost the cluster record, which is rewritten")
 		rewritten := *applicant.accepted
-		rewritten.Anchors = clusterrecord.Anchors{}
+		rewritten.Anchors, rewritten.Nodes, rewritten.RewrittenAt = clusterrecord.Anchors{}, nodes, w.now()
 		if stored, err = clusterrecord.Create(ctx, w.store, rewritten); err == nil {
 			stored, err = w.replaceAnchors(ctx, stored, clusterrecord.Anchors{})
 		}
@@ -108,10 +123,26 @@ func (w *recordWatch) checkOnce(ctx context.Context, applicant applicant, nodes 
 	if err == nil {
 		stored, err = w.addEntries(ctx, stored, applicant.storeURL, nodes)
 	}
-	if err == nil {
-		w.accept(stored.Record)
+	if err != nil {
+		return err
 	}
-	return err
+	if !applicant.hasJoined && stored.RewrittenAt != 0 &&
+		time.Duration(w.now()-stored.RewrittenAt).Abs() < rebuildDuration {
+		w.onRebuild(stored.Nodes)
+	}
+	w.accept(stored.Record)
+	return nil
+}
+
+// checkFoundingDelay refuses an empty disk until a running cluster, whose bucket may just have been emptied, has had
+// time to write to it. It counts checks and not time, because an outage of the store delays that cluster too.
+func (w *recordWatch) checkFoundingDelay(earlierCheckCount int) error {
+	w.unclaimedCheckCount = earlierCheckCount + 1
+	if time.Duration(earlierCheckCount)*refusalPollInterval >= w.foundingDelay {
+		return nil
+	}
+	return &refusal{reason: fmt.Sprintf("the bucket has no cluster yet. This node founds one unless a running cluster "+
+		"writes to the bucket within founding_delay (%s)", w.foundingDelay)}
 }
 
 // replaceAnchors writes the absent anchors and records their times. present is what the bucket had before.
@@ -180,6 +211,13 @@ func checkBucketIsUnclaimed(ctx context.Context, store objectstore.Store, applic
 			return err
 		}
 		return &refusal{reason: "the bucket has tenants, " + remedy}
+	}
+	// A pack is the first object that a running node writes to an emptied bucket.
+	for _, err := range store.List(ctx, layout.Pack.FormatKey(), "") {
+		if err != nil {
+			return err
+		}
+		return &refusal{reason: "the bucket has streams, " + remedy}
 	}
 	return nil
 }

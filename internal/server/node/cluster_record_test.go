@@ -120,7 +120,7 @@ func TestNodeExitsWhenTheClusterNeedsALaterFormat(t *testing.T) {
 func (n *testNetwork) waitForIntactRecord(store testStore, expected clusterrecord.Record) {
 	n.waitUntil(func() error {
 		observed, err := clusterrecord.Observe(n.t.Context(), store.client)
-		expected.Anchors = observed.Anchors
+		expected.Anchors, expected.RewrittenAt = observed.Anchors, observed.Stored.RewrittenAt
 		if err == nil && (!assert.ObjectsAreEqual(expected, observed.Stored.Record) || observed.Anchors[0] == 0 || observed.Anchors[1] == 0) {
 			err = fmt.Errorf("the store has %+v, expected %+v", observed, expected)
 		}

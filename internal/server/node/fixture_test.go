@@ -141,6 +141,7 @@ func (n *testNetwork) newNode(id, host string, store testStore, replicaCount int
 	settings.TokenKeys = []string{"token-key-of-the-test-of-32-bytes"}
 	settings.StoreAccessKeyID, settings.StoreSecretAccessKey = "key", "secret"
 	settings.FailoverTimeout, settings.MinFreeDiskBytes = time.Hour, 0
+	settings.FoundingDelay = 0
 	transport := client.NewTransportWithDialer(nil, n.dial)
 	node := &testNode{
 		network: n, settings: settings, store: store,

@@ -162,7 +162,7 @@ func newNode(lifetime context.Context, settings config.Config, version string, e
 		return nil, err
 	}
 	n.location = peer.NewLocation(store)
-	n.record = &recordWatch{store: store, binding: n.binding, location: n.location, recheck: contextutil.NewSignal()}
+	n.record = n.newRecordWatch(store)
 	n.store = n.newGuardedStore(store)
 	n.timeRecorder = timerecord.NewRecorder(n.store, n.clock)
 	self := cluster.Record{Address: peer.Address{Node: settings.NodeID, URL: settings.AdvertiseURL}, FailureDomain: settings.FailureDomain}
@@ -196,6 +196,17 @@ func newNode(lifetime context.Context, settings config.Config, version string, e
 	}
 	n.replication, err = n.newReplication(lifetime)
 	return n, err
+}
+
+func (n *node) newRecordWatch(store objectstore.Store) *recordWatch {
+	return &recordWatch{
+		store: store, binding: n.binding, location: n.location, foundingDelay: n.config.FoundingDelay,
+		now: n.clock.Now, recheck: contextutil.NewSignal(),
+		onRebuild: func(nodes []string) {
+			n.membership.AddKnownNodes(nodes)
+			n.router.ReportStoreLoss()
+		},
+	}
 }
 
 func (n *node) newReplication(lifetime context.Context) (*replication.Service, error) {

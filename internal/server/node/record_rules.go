@@ -78,7 +78,8 @@ func (a applicant) newMismatch(format string, arguments ...any) *refusal {
 		return newPermanentRefusal(format, arguments...)
 	}
 	return &refusal{reason: fmt.Sprintf(format, arguments...) + ". If store_url leads to this node's own bucket, " +
-		"stop every other cluster's nodes and delete its objects cluster.0 and cluster.1, which this node then rewrites"}
+		"stop every other cluster's nodes and delete its objects cluster.0 and cluster.1, which this node then rewrites. " +
+		"If new nodes have founded a cluster after the bucket was emptied, export its tenants and empty the bucket again"}
 }
 
 func (a applicant) checkState(record clusterrecord.Record) (refused *refusal) {

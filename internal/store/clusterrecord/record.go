@@ -58,6 +58,8 @@ type Record struct {
 	URLs []string `json:"urls,omitempty"`
 	// Anchors is zero unless the bucket has been activated.
 	Anchors Anchors `json:"anchors,omitzero"`
+	// RewrittenAt is when a node last rewrote the record after the store had lost it, or 0.
+	RewrittenAt chain.Time `json:"rewritten_at,omitempty"`
 	// SuccessorURL is the target of the promotion that has frozen or retired this bucket, or empty.
 	SuccessorURL string `json:"successor_url,omitempty"`
 	// FormerClusterID is the cluster from whose mirror or copy this one was recovered, or empty.

@@ -152,7 +152,7 @@ func (c *Cluster) startProcesses(ctx context.Context, options Options) error {
 	if err := saved.addEmulatorURL(ctx, options.StoreChanges); err != nil {
 		return err
 	}
-	if err := StartAll(ctx, c.Nodes); err != nil {
+	if err := c.startNodes(ctx); err != nil {
 		return err
 	}
 	if len(c.Stores) > 0 {
@@ -160,6 +160,16 @@ func (c *Cluster) startProcesses(ctx context.Context, options Options) error {
 	}
 	c.Info = c.buildInfo(saved)
 	return writeJSONFile(c.getInfoPath(), c.Info)
+}
+
+// startNodes omits founding_delay, because none of the cluster's nodes is running. A later start of a node keeps it.
+func (c *Cluster) startNodes(ctx context.Context) error {
+	for _, node := range c.Nodes {
+		environment := node.environment
+		node.environment = append(slices.Clip(environment), "BILBERRY_FOUNDING_DELAY=0s")
+		defer func() { node.environment = environment }()
+	}
+	return StartAll(ctx, c.Nodes)
 }
 
 // StartAll starts those of processes that are not running, and then waits until all are ready.
