@@ -11,19 +11,17 @@ import (
 	"strings"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/spf13/cobra"
 
 	"bilberry.dev/bilberry/internal/backup/mirror"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/server/metrics"
 )
 
 type mirrorFlags struct {
-	isOnce        bool
-	shard, listen string
-	grace         time.Duration
+	isOnce               bool
+	shard, listen        string
+	grace, scrubInterval time.Duration
 }
 
 func newStoreMirrorCommand() *cobra.Command {
@@ -45,8 +43,11 @@ It ends when the target stops being a mirror of the source. "restore", "sql --st
 	}
 	command.Flags().BoolVar(&flags.isOnce, "once", false, "make one pass, report it and exit")
 	command.Flags().StringVar(&flags.shard, "shard", "0/1", "mirror only part `I/N` of the tenants, where I is from 0 to N-1")
-	command.Flags().StringVar(&flags.listen, "listen", "", "serve /metrics at `HOST:PORT`")
+	command.Flags().StringVar(&flags.listen, "listen", "", "serve /metrics and /status at `HOST:PORT`")
 	command.Flags().DurationVar(&flags.grace, "gc-grace", mirror.DefaultGrace, "delay between removing an object's last reference in the target and deleting it")
+	command.Flags().DurationVar(&flags.scrubInterval, "scrub-interval", mirror.DefaultScrubInterval,
+		"time between two reads of each object in the target; --once reads none")
+	setFlagCompletions(command, "scrub-interval")
 	setFlagCompletions(command, "shard")
 	setFlagCompletions(command, "listen")
 	setFlagCompletions(command, "gc-grace")
@@ -64,8 +65,11 @@ func (f mirrorFlags) buildOptions() (mirror.Options, error) {
 		return mirror.Options{}, newUsageError("--shard is %q, expected I/N with I from 0 to N-1", f.shard)
 	case f.grace < time.Second:
 		return mirror.Options{}, newUsageError("--gc-grace is %s, expected at least 1s", f.grace)
+	case f.scrubInterval < time.Second:
+		return mirror.Options{}, newUsageError("--scrub-interval is %s, expected at least 1s", f.scrubInterval)
 	}
-	return mirror.Options{Shard: mirror.Shard{Index: uint32(index), Count: uint32(count)}, Grace: f.grace}, nil
+	shard := mirror.Shard{Index: uint32(index), Count: uint32(count)}
+	return mirror.Options{Shard: shard, Grace: f.grace, ScrubInterval: f.scrubInterval}, nil
 }
 
 func (f mirrorFlags) runMirror(command *cobra.Command) error {
@@ -139,30 +143,11 @@ func findMirrorFailure(report mirror.Report) error {
 
 // serveMirrorMetrics shows no tenant names, so it needs no token.
 func serveMirrorMetrics(ctx context.Context, address string, running *mirror.Mirror) (*http.Server, error) {
-	registry := prometheus.NewRegistry()
-	factory := promauto.With(registry)
-	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "bilberry_mirror_lag_seconds", Help: "Age of the oldest published commit or manifest change that the mirror may lack.",
-	}, func() float64 { return running.GetLag().Seconds() })
-	for _, state := range []mirror.State{mirror.StateWaiting, mirror.StateSourceBehind, mirror.StateFailed} {
-		factory.NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "bilberry_mirror_outdated_tenants", Help: "Tenants whose last attempt ended in the state.", ConstLabels: prometheus.Labels{"state": string(state)},
-		}, func() float64 { return float64(running.GetReport().CountTenants(state)) })
-	}
-	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "bilberry_mirror_branches", Help: "Former manifests that are kept because the source has lost their points.",
-	}, func() float64 { return float64(running.GetReport().CountBranches()) })
-	factory.NewCounterFunc(prometheus.CounterOpts{
-		Name: "bilberry_mirror_copied_bytes_total", Help: "Bytes of the objects that this process has uploaded.",
-	}, func() float64 { return float64(running.GetReport().CopiedBytes) })
-
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	routes := http.NewServeMux()
-	routes.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
-	server := &http.Server{Handler: routes, ReadHeaderTimeout: 10 * time.Second}
+	server := &http.Server{Handler: metrics.NewMirrorHandler(running.GetStatus), ReadHeaderTimeout: 10 * time.Second}
 	go func() { _ = server.Serve(listener) }() // It returns when the server is closed.
 	return server, nil
 }

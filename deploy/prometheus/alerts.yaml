@@ -1,4 +1,5 @@
-# Prometheus alert rules. They expect every node to be scraped under the job name "bilberry".
+# Prometheus alert rules. They expect every node to be scraped under the job name "bilberry",
+# and every `store mirror` process under "bilberry-mirror".
 groups:
   - name: bilberry
     rules:
@@ -109,3 +110,28 @@ groups:
         annotations:
           summary: "The clock of {{ $labels.instance }} is wrong by over 2 s."
           runbook: docs/operate/runbook.md#bilberryclockwrong
+      - alert: BilberryMirrorLagHigh
+        expr: >-
+          bilberry_mirror_lag_seconds > 60 or up{job="bilberry-mirror"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The mirror process {{ $labels.instance }} is down or over 60 s behind."
+          runbook: docs/operate/runbook.md#bilberrymirrorlaghigh
+      - alert: BilberryMirrorSourceLost
+        expr: >-
+          bilberry_mirror_outdated_tenants{state="source_behind"} > 0
+          or bilberry_mirror_branches > bilberry_mirror_branches offset 1h
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The source of {{ $labels.instance }} has lost points that only the mirror has."
+          runbook: docs/operate/runbook.md#bilberrymirrorsourcelost
+      - alert: BilberryMirrorDamaged
+        expr: >-
+          bilberry_mirror_damaged_objects > 0 or bilberry_mirror_scrub_delay_seconds > 86400
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The scrub of {{ $labels.instance }} cannot repair an object, or is a day overdue."
+          runbook: docs/operate/runbook.md#bilberrymirrordamaged

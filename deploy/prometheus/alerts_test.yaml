@@ -199,3 +199,75 @@ tests:
             exp_annotations:
               summary: Commit times on node1 are uncertain, so restores by timestamp may be refused.
               runbook: docs/operate/runbook.md#bilberrycommittimesuncertain
+  - interval: 1m
+    input_series:
+      - {series: 'bilberry_mirror_lag_seconds{job="bilberry-mirror",instance="mirror1"}', values: 60+0x19 61+0x20}
+    alert_rule_test:
+      - {eval_time: 24m, alertname: BilberryMirrorLagHigh, exp_alerts: []}
+      - eval_time: 25m
+        alertname: BilberryMirrorLagHigh
+        exp_alerts:
+          - exp_labels: {severity: warning, job: bilberry-mirror, instance: mirror1}
+            exp_annotations:
+              summary: The mirror process mirror1 is down or over 60 s behind.
+              runbook: docs/operate/runbook.md#bilberrymirrorlaghigh
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="bilberry-mirror",instance="mirror1"}', values: 1+0x19 0+0x20}
+    alert_rule_test:
+      - {eval_time: 24m, alertname: BilberryMirrorLagHigh, exp_alerts: []}
+      - eval_time: 25m
+        alertname: BilberryMirrorLagHigh
+        exp_alerts:
+          - exp_labels: {severity: warning, job: bilberry-mirror, instance: mirror1}
+            exp_annotations:
+              summary: The mirror process mirror1 is down or over 60 s behind.
+              runbook: docs/operate/runbook.md#bilberrymirrorlaghigh
+  - interval: 1m
+    input_series:
+      - {series: 'bilberry_mirror_outdated_tenants{job="bilberry-mirror",instance="mirror1",state="source_behind"}', values: 0+0x19 1+0x20}
+    alert_rule_test:
+      - {eval_time: 20m, alertname: BilberryMirrorSourceLost, exp_alerts: []}
+      - eval_time: 21m
+        alertname: BilberryMirrorSourceLost
+        exp_alerts:
+          - exp_labels: {severity: critical, job: bilberry-mirror, instance: mirror1, state: source_behind}
+            exp_annotations:
+              summary: The source of mirror1 has lost points that only the mirror has.
+              runbook: docs/operate/runbook.md#bilberrymirrorsourcelost
+  - interval: 1m
+    input_series:
+      - {series: 'bilberry_mirror_branches{job="bilberry-mirror",instance="mirror1"}', values: 2+0x79 3+0x20}
+    alert_rule_test:
+      - {eval_time: 80m, alertname: BilberryMirrorSourceLost, exp_alerts: []}
+      - eval_time: 81m
+        alertname: BilberryMirrorSourceLost
+        exp_alerts:
+          - exp_labels: {severity: critical, job: bilberry-mirror, instance: mirror1}
+            exp_annotations:
+              summary: The source of mirror1 has lost points that only the mirror has.
+              runbook: docs/operate/runbook.md#bilberrymirrorsourcelost
+  - interval: 1m
+    input_series:
+      - {series: 'bilberry_mirror_damaged_objects{job="bilberry-mirror",instance="mirror1"}', values: 0+0x19 1+0x20}
+    alert_rule_test:
+      - {eval_time: 24m, alertname: BilberryMirrorDamaged, exp_alerts: []}
+      - eval_time: 25m
+        alertname: BilberryMirrorDamaged
+        exp_alerts:
+          - exp_labels: {severity: warning, job: bilberry-mirror, instance: mirror1}
+            exp_annotations:
+              summary: The scrub of mirror1 cannot repair an object, or is a day overdue.
+              runbook: docs/operate/runbook.md#bilberrymirrordamaged
+  - interval: 1m
+    input_series:
+      - {series: 'bilberry_mirror_scrub_delay_seconds{job="bilberry-mirror",instance="mirror1"}', values: 86400+0x19 86401+0x20}
+    alert_rule_test:
+      - {eval_time: 24m, alertname: BilberryMirrorDamaged, exp_alerts: []}
+      - eval_time: 25m
+        alertname: BilberryMirrorDamaged
+        exp_alerts:
+          - exp_labels: {severity: warning, job: bilberry-mirror, instance: mirror1}
+            exp_annotations:
+              summary: The scrub of mirror1 cannot repair an object, or is a day overdue.
+              runbook: docs/operate/runbook.md#bilberrymirrordamaged

@@ -30,6 +30,7 @@ func (m *Mirror) Follow(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	attempts.Go(func() { m.followStreams(ctx) })
+	attempts.Go(func() { m.followScrubs(ctx) })
 	slots := semaphore.NewWeighted(tenantConcurrency)
 	for lastFullPass := (time.Time{}); ; {
 		isFull := time.Since(lastFullPass) >= fullPassInterval

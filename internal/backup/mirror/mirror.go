@@ -12,12 +12,14 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/base/progress"
+	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/clusterrecord"
 	"bilberry.dev/bilberry/internal/store/layout"
@@ -43,57 +45,8 @@ type Options struct {
 	Shard Shard
 	// Grace is the time from the removal of an object's last reference in the target to its deletion.
 	Grace time.Duration
-}
-
-// State says how the mirror of a tenant relates to its source.
-type State string
-
-const (
-	// StateCurrent has the source's compacted state.
-	StateCurrent State = "current"
-	// StateWaiting needs another tenant to be mirrored first, as a fork does until its point is mirrored.
-	StateWaiting State = "waiting"
-	// StateSourceBehind is kept as it is, because the source has lost or rolled back the tenant's manifest.
-	StateSourceBehind State = "source_behind"
-	// StateFailed has met an error, and is tried again in the next pass.
-	StateFailed State = "failed"
-)
-
-// TenantReport is the result of the last attempt to mirror a tenant.
-type TenantReport struct {
-	ID      chain.TenantID `json:"id"`
-	Name    string         `json:"name"`
-	State   State          `json:"state"`
-	Message string         `json:"message,omitempty"`
-	// Branches has the numbers of the former manifests that are kept because the source has lost their points.
-	Branches []uint64 `json:"branches,omitempty"`
-}
-
-// Report describes the mirror after a pass. The counts of updates and copies cover the life of the Mirror.
-type Report struct {
-	TenantCount int   `json:"tenant_count"`
-	UpdateCount int64 `json:"update_count"`
-	CopyReport
-	// Tenants lists, by name, those that are not current or have branches.
-	Tenants []TenantReport `json:"tenants"`
-}
-
-// CountTenants returns the number of tenants in state, which is not StateCurrent.
-func (r Report) CountTenants(state State) (count int) {
-	for _, tenant := range r.Tenants {
-		if tenant.State == state {
-			count++
-		}
-	}
-	return count
-}
-
-// CountBranches returns the number of branches of all tenants.
-func (r Report) CountBranches() (count int) {
-	for _, tenant := range r.Tenants {
-		count += len(tenant.Branches)
-	}
-	return count
+	// ScrubInterval is the time between two reads of each object in the target by Follow.
+	ScrubInterval time.Duration
 }
 
 // tenantStatus is what a process remembers of a tenant, only to save requests and to report.
@@ -107,6 +60,8 @@ type tenantStatus struct {
 	outdatedSince time.Time
 	attemptedAt   time.Time
 	isRunning     bool
+	// scrub is nil until the target has a state of the tenant.
+	scrub *manifest.MirrorScrub
 }
 
 // Mirror copies from one store to another. It is safe for concurrent use.
@@ -118,6 +73,7 @@ type Mirror struct {
 	copier  *copier
 	// isSourceMirror is set in a drill.
 	isSourceMirror bool
+	repairedCount  atomic.Int64
 
 	mutex       sync.Mutex
 	statuses    map[chain.TenantID]*tenantStatus
@@ -147,6 +103,7 @@ func New(ctx context.Context, source, target objectstore.Store, options Options)
 		return nil, fmt.Errorf("source: %w", err)
 	}
 	options.Grace = cmp.Or(options.Grace, DefaultGrace)
+	options.ScrubInterval = cmp.Or(options.ScrubInterval, DefaultScrubInterval)
 	return &Mirror{
 		source: source, target: guarded, record: record, options: options, copier: newCopier(source, guarded),
 		statuses: map[chain.TenantID]*tenantStatus{}, streams: map[chain.StreamID]*streamStatus{}, listedAt: time.Now(),
@@ -187,6 +144,9 @@ func (m *Mirror) syncTenant(ctx context.Context, id chain.TenantID) error {
 	report.Name = cmp.Or(report.Name, status.Name)
 	status.TenantReport, status.garbageDueAt, status.isRunning = report, attempt.findGarbageDueTime(), false
 	status.attemptedAt = time.Now()
+	if scrub := attempt.stored.getScrub(); scrub != nil && (status.scrub == nil || status.scrub.StartedAt < scrub.StartedAt) {
+		status.scrub = scrub
+	}
 	if m.updateCount += attempt.swapCount; report.State == StateCurrent {
 		status.outdatedSince = time.Time{}
 	}
@@ -272,38 +232,4 @@ func listWitnessETags(ctx context.Context, store objectstore.Store) (map[chain.T
 		}
 	}
 	return etags, nil
-}
-
-// GetReport describes the last attempt of each tenant.
-func (m *Mirror) GetReport() Report {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	report := Report{TenantCount: len(m.statuses), UpdateCount: m.updateCount, CopyReport: m.copier.getReport(), Tenants: []TenantReport{}}
-	for _, status := range m.statuses {
-		if status.State != StateCurrent && status.State != "" || len(status.Branches) > 0 {
-			report.Tenants = append(report.Tenants, status.TenantReport)
-		}
-	}
-	slices.SortFunc(report.Tenants, func(a, b TenantReport) int {
-		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.ID.String(), b.ID.String()))
-	})
-	return report
-}
-
-// GetLag returns for how long the oldest pack or change of a manifest may have been missing from the target.
-func (m *Mirror) GetLag() time.Duration {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	lag := time.Since(m.listedAt)
-	for _, status := range m.statuses {
-		if !status.outdatedSince.IsZero() {
-			lag = max(lag, time.Since(status.outdatedSince))
-		}
-	}
-	for _, status := range m.streams {
-		if !status.copiedAt.IsZero() {
-			lag = max(lag, time.Since(status.copiedAt))
-		}
-	}
-	return lag
 }

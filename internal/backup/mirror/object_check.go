@@ -34,6 +34,8 @@ type damagedObject struct {
 	code failure.Code
 	// isReplaced is set if the source has the object. A dry run has not written it.
 	isReplaced bool
+	// isMarked is set if the manifest that references the object records its damage.
+	isMarked bool
 }
 
 // tenantCheck is the work of an objectChecker on one tenant. As a store, it reads each replaced object from the
@@ -45,11 +47,17 @@ type tenantCheck struct {
 	mutex sync.Mutex
 	// damaged has nil for an intact object, and no entry for one that is not checked yet.
 	damaged map[string]*damagedObject
+	// isMarked is written only between the concurrent checks.
+	isMarked map[string]bool
+}
+
+func (c *objectChecker) newTenantCheck() *tenantCheck {
+	return &tenantCheck{Store: c.target, checker: c, damaged: map[string]*damagedObject{}, isMarked: map[string]bool{}}
 }
 
 // checkTenant returns, by key, the damaged objects of m, which is a manifest of the target, and of its branches.
 func (c *objectChecker) checkTenant(ctx context.Context, m *manifest.Manifest) (found []damagedObject, _ error) {
-	check := &tenantCheck{Store: c.target, checker: c, damaged: map[string]*damagedObject{}}
+	check := c.newTenantCheck()
 	for {
 		objects, err := check.listObjects(ctx, m)
 		if err != nil {
@@ -70,7 +78,7 @@ func (c *objectChecker) checkTenant(ctx context.Context, m *manifest.Manifest) (
 				found = append(found, *object)
 			}
 		}
-		return found, nil
+		return c.dropUnreferenced(ctx, m.Tenant, found)
 	}
 }
 
@@ -92,10 +100,13 @@ func (c *tenantCheck) listObjects(ctx context.Context, m *manifest.Manifest) (ob
 		}
 	}
 	for _, listed := range manifests {
-		unmarked := *listed
+		unmarked, referenced := *listed, objectSet{}
 		unmarked.Damaged = nil
-		if err := objects.addObjects(ctx, c, &unmarked, nil); err != nil {
+		if err := referenced.addObjects(ctx, c, &unmarked, nil); err != nil {
 			return nil, err
+		}
+		for key, object := range referenced {
+			objects[key], c.isMarked[key] = object, c.isMarked[key] || isKnownDamage(listed, object)
 		}
 	}
 	return objects, nil
@@ -122,7 +133,7 @@ func (c *tenantCheck) checkObject(ctx context.Context, object verify.Object) err
 		if err = objectstore.ClassifyReadError(object.Key, err); !failure.IsDamage(err) {
 			return err
 		}
-		result = &damagedObject{Object: object, code: failure.CodeOf(err)}
+		result = &damagedObject{Object: object, code: failure.CodeOf(err), isMarked: c.isMarked[object.Key]}
 		data, err := objectstore.GetVerified(ctx, c.checker.source, object.ObjectRef)
 		if failure.IsDamage(err) {
 			return nil
@@ -167,7 +178,7 @@ func (c *objectChecker) dropUnreferenced(
 	} else if err != nil {
 		return nil, err
 	}
-	check := &tenantCheck{Store: c.target, checker: c, damaged: map[string]*damagedObject{}}
+	check := c.newTenantCheck()
 	for _, object := range found {
 		check.damaged[object.Key] = &object
 	}

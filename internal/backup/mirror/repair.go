@@ -157,9 +157,6 @@ func (r Repair) repairTenant(ctx context.Context, checker *objectChecker, result
 		return m.CheckUnderstood()
 	}
 	found, err := checker.checkTenant(ctx, m)
-	if err == nil {
-		found, err = checker.dropUnreferenced(ctx, result.ID, found)
-	}
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
@@ -47,6 +48,14 @@ func (s storedManifest) getSourceVersion() manifest.Version {
 		return manifest.Version{} // An aborted promotion has written it.
 	}
 	return s.Mirror.Source
+}
+
+// getScrub returns nil unless s is the state of a tenant that a mirror has written.
+func (s storedManifest) getScrub() *manifest.MirrorScrub {
+	if !s.hasState() || s.Mirror == nil {
+		return nil
+	}
+	return new(s.Mirror.Scrub)
 }
 
 func (s storedManifest) listBranches() []manifest.Branch {
@@ -116,13 +125,20 @@ func (s *tenantSync) buildReport(err error) TenantReport {
 	return report
 }
 
-func (s *tenantSync) tryUpdate(ctx context.Context) (err error) {
-	// The target is read first, so that the source cannot seem to be behind what another process has mirrored.
+func (s *tenantSync) readStored(ctx context.Context) (err error) {
 	if s.stored, err = readStoredManifest(ctx, s.target, s.id); err != nil {
 		return err
 	}
 	if s.stored.Manifest != nil && s.stored.Mirror != nil && s.stored.Mirror.StoreEpoch > s.record.StoreEpoch {
 		return newEndedError("the manifest of tenant %s has store epoch %d, expected at most %d", s.id, s.stored.Mirror.StoreEpoch, s.record.StoreEpoch)
+	}
+	return nil
+}
+
+func (s *tenantSync) tryUpdate(ctx context.Context) error {
+	// The target is read first, so that the source cannot seem to be behind what another process has mirrored.
+	if err := s.readStored(ctx); err != nil {
+		return err
 	}
 	if hasSource, err := s.readOriginal(ctx); err != nil || !hasSource {
 		return err
@@ -211,6 +227,10 @@ func (s *tenantSync) buildNextManifest(ctx context.Context) (next *manifest.Mani
 	next.IsWitnessed, next.Garbage = false, nil
 	next.Branches = slices.DeleteFunc(next.ListBranches(), func(branch manifest.Branch) bool { return branch.HasExpired(next) })
 	next.Mirror = &manifest.MirrorState{StoreEpoch: s.record.StoreEpoch, Source: s.original.GetVersion(), Streams: slices.Compact(streams)}
+	next.Mirror.Scrub.StartedAt = chain.TimeOf(time.Now())
+	if scrub := s.stored.getScrub(); scrub != nil {
+		next.Mirror.Scrub = *scrub
+	}
 	if next.UncertainTimes, err = timerecord.ReadRanges(ctx, s.source, s.id, next.UncertainTimes...); err != nil {
 		return nil, fmt.Errorf("source: %w", err)
 	}
@@ -226,7 +246,11 @@ func (s *tenantSync) swapManifest(ctx context.Context, next *manifest.Manifest) 
 		return err
 	}
 	// At a revision above the source's, no witness that an aborted promotion has copied is later.
-	value, err := register.Overwrite(ctx, s.target, catalog.ManifestKey(s.id), s.stored.value, s.original.Revision, data)
+	var minRevision uint64
+	if s.original != nil {
+		minRevision = s.original.Revision
+	}
+	value, err := register.Overwrite(ctx, s.target, catalog.ManifestKey(s.id), s.stored.value, minRevision, data)
 	if err != nil {
 		return fmt.Errorf("write the target's manifest of tenant %s: %w", s.id, err)
 	}

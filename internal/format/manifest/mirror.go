@@ -16,6 +16,15 @@ type MirrorState struct {
 	Streams []chain.StreamID `json:"streams,omitempty"`
 	// Branches, oldest first, are former mirrored manifests with points that the source has lost.
 	Branches []Branch `json:"branches,omitempty"`
+	// Scrub is the last complete read of the tenant's objects in the mirror, or else their first copy.
+	Scrub MirrorScrub `json:"scrub,omitzero"`
+}
+
+// MirrorScrub is the result of a scrub of a mirrored tenant.
+type MirrorScrub struct {
+	StartedAt chain.Time `json:"started_at"`
+	// DamagedObjectCount counts the objects that the source could not replace.
+	DamagedObjectCount int `json:"damaged_object_count,omitempty"`
 }
 
 // Branch identifies a former mirrored manifest, whose objects stay until Last has expired.

@@ -59,7 +59,10 @@ func TestSeriesCountIsIndependentOfTenantCount(t *testing.T) {
 
 func TestAlertsDashboardAndRunbookUseExistingMetrics(t *testing.T) {
 	namePattern := regexp.MustCompile(`bilberry_[a-z_]+`)
-	exported := namePattern.FindAllString(scrapeMetrics(t), -1)
+	recorder := httptest.NewRecorder()
+	NewMirrorHandler(func() adminapi.MirrorStatus { return adminapi.MirrorStatus{} }).
+		ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "/metrics", nil))
+	exported := namePattern.FindAllString(scrapeMetrics(t)+recorder.Body.String(), -1)
 	for _, path := range []string{"deploy/prometheus/alerts.yaml", "deploy/grafana/dashboard.json", "docs/operate/runbook.md"} {
 		assert.Subset(t, exported, namePattern.FindAllString(readRepositoryFile(t, path), -1), path)
 	}
