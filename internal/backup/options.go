@@ -19,6 +19,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/base/timeslice"
 	"bilberry.dev/bilberry/internal/base/vfs"
+	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
@@ -28,6 +29,7 @@ type Stream interface {
 	repair.IndexWriter
 	Epoch() uint64
 	ListUncertainTimes(tenant chain.TenantID) []clock.UncertainRange
+	AnnounceManifest(tenant chain.TenantID, announcement pack.Announcement)
 	HoldPacks(tenant chain.TenantID, isHeld bool)
 	SetCompacted(tenant chain.TenantID, txid chain.Txid, skipped ...chain.Range)
 }

@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"sync/atomic"
 
 	"bilberry.dev/bilberry/internal/backup/commit"
 	"bilberry.dev/bilberry/internal/backup/resources"
@@ -22,6 +23,8 @@ type Tenant struct {
 	resources *resources.Tenant
 	source    Source
 	// tasks ends at Close or when the ownership ends, and cancels every job and request.
+	announcedRevision atomic.Uint64
+
 	tasks   *task.Group
 	planner *scheduler.Planner
 	workers
@@ -172,6 +175,7 @@ type manifestObserver struct{ tenant *Tenant }
 
 func (o manifestObserver) OnManifest(previous, current *manifest.Manifest, origin commit.Origin) {
 	t := o.tenant
+	t.announceManifest(previous, current)
 	if !t.committer.IsOwnerOf(current) {
 		t.tasks.Cancel()
 		return

@@ -300,6 +300,8 @@ type packCountingStore struct {
 	objectstore.Store
 	mutex      sync.Mutex
 	readCounts map[string]int
+	// absentCount counts the reads of a slot that has no pack yet.
+	absentCount int
 }
 
 func (s *packCountingStore) Get(ctx context.Context, key string) (objectstore.Object, error) {
@@ -308,6 +310,8 @@ func (s *packCountingStore) Get(ctx context.Context, key string) (objectstore.Ob
 	defer s.mutex.Unlock()
 	if err == nil && layout.Pack.Matches(key) {
 		s.readCounts[key]++
+	} else if layout.Pack.Matches(key) {
+		s.absentCount++
 	}
 	return object, err
 }

@@ -8,9 +8,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,10 +16,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/base/progress"
-	"bilberry.dev/bilberry/internal/format/manifest"
-	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/clusterrecord"
-	"bilberry.dev/bilberry/internal/store/layout"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
@@ -49,21 +43,6 @@ type Options struct {
 	ScrubInterval time.Duration
 }
 
-// tenantStatus is what a process remembers of a tenant, only to save requests and to report.
-type tenantStatus struct {
-	TenantReport
-	// witnessETag is the one that was listed before the last attempt.
-	witnessETag string
-	// garbageDueAt is zero if the mirrored manifest has no garbage.
-	garbageDueAt time.Time
-	// outdatedSince is the start of the first pass that has noticed a change and not mirrored it, or zero.
-	outdatedSince time.Time
-	attemptedAt   time.Time
-	isRunning     bool
-	// scrub is nil until the target has a state of the tenant.
-	scrub *manifest.MirrorScrub
-}
-
 // Mirror copies from one store to another. It is safe for concurrent use.
 type Mirror struct {
 	source  objectstore.Store
@@ -75,12 +54,14 @@ type Mirror struct {
 	isSourceMirror bool
 	repairedCount  atomic.Int64
 
-	mutex       sync.Mutex
-	statuses    map[chain.TenantID]*tenantStatus
+	mutex    sync.Mutex
+	statuses map[chain.TenantID]*tenantStatus
+	// outdated has the statuses with a change that is not mirrored yet.
+	outdated    map[chain.TenantID]*tenantStatus
 	updateCount int64
-	// listedAt is the start of the last listing that succeeded, or of the process.
-	listedAt time.Time
-	// tails has the reads of the target's indexes since then, which their tenants share.
+	// listingDueAt is the time of the next listing, and discoveredAt the start of the last successful search for streams.
+	listingDueAt, discoveredAt time.Time
+	// tails has the reads of the target's indexes since the last start of attempts, which their tenants share.
 	tails   *restore.MirrorTails
 	streams map[chain.StreamID]*streamStatus
 }
@@ -106,7 +87,8 @@ func New(ctx context.Context, source, target objectstore.Store, options Options)
 	options.ScrubInterval = cmp.Or(options.ScrubInterval, DefaultScrubInterval)
 	return &Mirror{
 		source: source, target: guarded, record: record, options: options, copier: newCopier(source, guarded),
-		statuses: map[chain.TenantID]*tenantStatus{}, streams: map[chain.StreamID]*streamStatus{}, listedAt: time.Now(),
+		statuses: map[chain.TenantID]*tenantStatus{}, outdated: map[chain.TenantID]*tenantStatus{},
+		streams: map[chain.StreamID]*streamStatus{}, listingDueAt: time.Now(), discoveredAt: time.Now(),
 		isSourceMirror: original.State == clusterrecord.StateMirror,
 	}, nil
 }
@@ -114,122 +96,79 @@ func New(ctx context.Context, source, target objectstore.Store, options Options)
 // RunPass compares every tenant of either store, and mirrors what differs. The failure of a tenant is only in the Report.
 func (m *Mirror) RunPass(ctx context.Context) (Report, error) {
 	// Streams are first, because they drop only the pieces that the manifests have by then.
-	if err := m.syncStreams(ctx); err != nil {
-		return m.GetReport(), err
+	err := m.syncStreams(ctx)
+	if err == nil {
+		err = m.target.CheckWritable(ctx)
 	}
-	ids, err := m.listDueTenants(ctx, true)
-	for err == nil && len(ids) > 0 {
-		if err = parallel.ForEach(ctx, ids, tenantConcurrency, m.syncTenant); err != nil {
-			break
-		}
-		waiting := m.selectTenants(func(status *tenantStatus) bool { return status.State == StateWaiting })
-		if len(waiting) == len(ids) {
-			break
-		}
-		ids = waiting
+	if err == nil {
+		err = m.listChanges(ctx, true)
+	}
+	isSelected := func(status *tenantStatus) bool { return !status.changedAt.IsZero() || status.State == StateWaiting }
+	for hasProgress := true; err == nil && hasProgress; {
+		reports := m.startAttempts(isSelected)
+		err = parallel.ForEach(ctx, reports, tenantConcurrency, m.syncTenant)
+		hasProgress = m.GetReport().CountTenants(StateWaiting) < len(reports)
 	}
 	return m.GetReport(), err
 }
 
-// syncTenant returns an error only if no tenant can be mirrored.
-func (m *Mirror) syncTenant(ctx context.Context, id chain.TenantID) error {
-	attempt := &tenantSync{Mirror: m, id: id}
-	err := attempt.run(ctx)
-	report := attempt.buildReport(err)
-	progress.Report(ctx, "copying", m.copier.byteCount.Load(), 0)
-
+// startAttempts returns the last reports of the outdated tenants for which isSelected, which holds the mutex, is true.
+// The caller passes each to syncTenant.
+func (m *Mirror) startAttempts(isSelected func(*tenantStatus) bool) (reports []TenantReport) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	status := m.statuses[id]
-	report.Name = cmp.Or(report.Name, status.Name)
-	status.TenantReport, status.garbageDueAt, status.isRunning = report, attempt.findGarbageDueTime(), false
-	status.attemptedAt = time.Now()
-	if scrub := attempt.stored.getScrub(); scrub != nil && (status.scrub == nil || status.scrub.StartedAt < scrub.StartedAt) {
-		status.scrub = scrub
+	m.tails = restore.NewMirrorTails(m.target)
+	for _, status := range m.outdated {
+		if isSelected(status) {
+			status.isRunning, status.changedAt = true, time.Time{}
+			reports = append(reports, status.TenantReport)
+		}
 	}
-	if m.updateCount += attempt.swapCount; report.State == StateCurrent {
-		status.outdatedSince = time.Time{}
-	}
+	return reports
+}
+
+// syncTenant returns an error only if no tenant can be mirrored.
+func (m *Mirror) syncTenant(ctx context.Context, previous TenantReport) error {
+	attempt := &tenantSync{Mirror: m, id: previous.ID}
+	err := attempt.run(ctx)
+	report := attempt.buildReport(err)
+	report.Name = cmp.Or(report.Name, previous.Name)
+	progress.Report(ctx, "copying", m.copier.byteCount.Load(), 0)
+	m.finishAttempt(attempt, report)
 	if errors.Is(err, ErrEnded) || errors.Is(err, ErrFrozen) {
 		return err
 	}
 	return ctx.Err()
 }
 
-// listDueTenants returns the tenants whose witness has changed, or that have work left. A manifest without
-// a witness, or whose change a stale listing has missed, is found only if isFull is set.
-func (m *Mirror) listDueTenants(ctx context.Context, isFull bool) ([]chain.TenantID, error) {
-	startTime := time.Now()
-	if err := m.target.CheckWritable(ctx); err != nil {
-		return nil, err
-	}
-	etags, err := listWitnessETags(ctx, m.source)
-	if err != nil {
-		return nil, err
-	}
-	ids := slices.Collect(maps.Keys(etags))
-	if isFull {
-		for _, store := range []objectstore.Store{m.source, m.target} {
-			listed, err := catalog.ListTenantIDs(ctx, store)
-			if ids = append(ids, listed...); err != nil {
-				return nil, err
-			}
-		}
-	}
-	m.mutex.Lock()
-	for _, id := range ids {
-		if m.statuses[id] == nil && m.options.Shard.hasTenant(id) {
-			m.statuses[id] = &tenantStatus{TenantReport: TenantReport{ID: id}}
-		}
-	}
-	m.listedAt, m.tails = startTime, restore.NewMirrorTails(m.target)
-	m.mutex.Unlock()
-	return m.selectTenants(func(status *tenantStatus) bool {
-		return status.noteWitness(etags[status.ID], startTime) || isFull
-	}), nil
-}
-
-// noteWitness records the etag that was listed at listedAt, and reports whether an attempt is due.
-func (s *tenantStatus) noteWitness(etag string, listedAt time.Time) (isDue bool) {
-	isChanged := s.witnessETag != etag
-	if s.witnessETag = etag; !isChanged && s.State == StateCurrent {
-		return !s.garbageDueAt.IsZero() && s.garbageDueAt.Before(listedAt)
-	}
-	if s.outdatedSince.IsZero() {
-		s.outdatedSince = listedAt
-	}
-	// A fork may wait minutes for the copy of its source, so its attempts become rarer.
-	return isChanged || listedAt.Sub(s.attemptedAt) >= min(listedAt.Sub(s.outdatedSince)/4, maxRetryInterval)
-}
-
-// selectTenants returns the tenants without a running attempt for which isSelected, which holds the mutex, is true.
-func (m *Mirror) selectTenants(isSelected func(*tenantStatus) bool) (ids []chain.TenantID) {
+func (m *Mirror) finishAttempt(attempt *tenantSync, report TenantReport) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for id, status := range m.statuses {
-		if !status.isRunning && isSelected(status) {
-			ids = append(ids, id)
-		}
+	m.updateCount += attempt.swapCount
+	status := m.statuses[report.ID]
+	status.TenantReport, status.garbageDueAt = report, attempt.findGarbageDueTime()
+	status.attemptedAt, status.isRunning, status.revision, status.witnessETag = time.Now(), false, 0, ""
+	if attempt.original != nil {
+		status.revision, status.witnessETag = attempt.original.Revision, attempt.original.GetWitnessETag()
 	}
-	return ids
+	if scrub := attempt.stored.getScrub(); scrub != nil && (status.scrub == nil || status.scrub.StartedAt < scrub.StartedAt) {
+		status.scrub = scrub
+	}
+	if report.State == StateCurrent {
+		status.outdatedSince = status.changedAt
+	}
+	if status.outdatedSince.IsZero() {
+		delete(m.outdated, report.ID)
+	}
+	// The process of a tenant's own shard finds every change in its listing too, and reports and scrubs the tenant.
+	if !m.options.Shard.hasTenant(report.ID) && report.State != StateWaiting && status.changedAt.IsZero() {
+		delete(m.outdated, report.ID)
+		delete(m.statuses, report.ID)
+	}
 }
 
 func (m *Mirror) getTails() *restore.MirrorTails {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.tails
-}
-
-func listWitnessETags(ctx context.Context, store objectstore.Store) (map[chain.TenantID]string, error) {
-	etags, prefix := map[chain.TenantID]string{}, layout.ManifestWitness.FormatKey()
-	for object, err := range store.List(ctx, prefix, "") {
-		if err != nil {
-			return nil, fmt.Errorf("list the source's manifest witnesses: %w", err)
-		}
-		var id chain.TenantID
-		if id.UnmarshalText([]byte(strings.TrimPrefix(object.Key, prefix))) == nil {
-			etags[id] = object.ETag
-		}
-	}
-	return etags, nil
 }

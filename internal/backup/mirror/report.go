@@ -64,8 +64,11 @@ func (r Report) CountBranches() (count int) {
 func (m *Mirror) GetReport() Report {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	report := Report{TenantCount: len(m.statuses), UpdateCount: m.updateCount, CopyReport: m.copier.getReport(), Tenants: []TenantReport{}}
-	for _, status := range m.statuses {
+	report := Report{UpdateCount: m.updateCount, CopyReport: m.copier.getReport(), Tenants: []TenantReport{}}
+	for id, status := range m.statuses {
+		if m.options.Shard.hasTenant(id) {
+			report.TenantCount++
+		}
 		if status.State != StateCurrent && status.State != "" || len(status.Branches) > 0 {
 			report.Tenants = append(report.Tenants, status.TenantReport)
 		}
@@ -80,11 +83,9 @@ func (m *Mirror) GetReport() Report {
 func (m *Mirror) GetLag() time.Duration {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	lag := time.Since(m.listedAt)
-	for _, status := range m.statuses {
-		if !status.outdatedSince.IsZero() {
-			lag = max(lag, time.Since(status.outdatedSince))
-		}
+	lag := max(time.Since(m.discoveredAt), time.Since(m.listingDueAt))
+	for _, status := range m.outdated {
+		lag = max(lag, time.Since(status.outdatedSince))
 	}
 	for _, status := range m.streams {
 		if !status.copiedAt.IsZero() {
@@ -106,7 +107,7 @@ func (m *Mirror) GetStatus() adminapi.MirrorStatus {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for id, status := range m.statuses {
-		if status.scrub != nil {
+		if status.scrub != nil && m.options.Shard.hasTenant(id) {
 			result.DamagedObjectCount += status.scrub.DamagedObjectCount
 			result.ScrubDelaySeconds = max(result.ScrubDelaySeconds, time.Since(m.findScrubDueTime(id, *status.scrub)).Seconds())
 		}

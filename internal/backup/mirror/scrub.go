@@ -37,17 +37,25 @@ func (m *Mirror) findScrubDueTime(id chain.TenantID, last manifest.MirrorScrub) 
 // followScrubs runs until ctx ends. The mirrored manifests hold the schedule, so a restart skips and repeats no tenant.
 func (m *Mirror) followScrubs(ctx context.Context) {
 	for contextutil.Sleep(ctx, min(m.options.ScrubInterval/rescrubDivisor, maxScrubPollInterval)) {
-		now := time.Now()
-		ids := m.selectTenants(func(status *tenantStatus) bool {
-			return status.scrub != nil && m.findScrubDueTime(status.ID, *status.scrub).Before(now)
-		})
-		_ = parallel.ForEach(ctx, ids, scrubConcurrency, func(ctx context.Context, id chain.TenantID) error {
+		_ = parallel.ForEach(ctx, m.listDueScrubs(), scrubConcurrency, func(ctx context.Context, id chain.TenantID) error {
 			if err := m.scrubTenant(ctx, id); err != nil && ctx.Err() == nil {
 				slog.Warn("the mirror cannot scrub a tenant, and tries again", "tenant_id", id, "error", err)
 			}
 			return nil
 		})
 	}
+}
+
+func (m *Mirror) listDueScrubs() (ids []chain.TenantID) {
+	now := time.Now()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for id, status := range m.statuses {
+		if status.scrub != nil && m.options.Shard.hasTenant(id) && m.findScrubDueTime(id, *status.scrub).Before(now) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 // scrubTenant reads every object of the mirrored tenant, and replaces the damaged ones from the source.
@@ -70,7 +78,7 @@ func (m *Mirror) scrubTenant(ctx context.Context, id chain.TenantID) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	// The next attempt writes a manifest or name again that the target has lost.
-	m.statuses[id].scrub, m.statuses[id].witnessETag = &result, "scrubbed"
+	m.noteChange(id, time.Now()).scrub = &result
 	return nil
 }
 

@@ -11,6 +11,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/parallel"
+	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/mirrorindex"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/log/stream"
@@ -88,6 +89,9 @@ func (s *streamSync) followSource(ctx context.Context) (err error) {
 	if err := s.uploadBundle(ctx); err != nil {
 		return err
 	}
+	if err := s.copyRestrictions(ctx); err != nil {
+		return err
+	}
 	s.closeTimes()
 	return s.dropCompacted(ctx)
 }
@@ -107,7 +111,7 @@ func (s *streamSync) copyIndexedPacks(ctx context.Context) error {
 	if err := s.copyListedPieces(ctx); err != nil || isSameWriter && cursor.Sequence >= mark.Sequence {
 		return err
 	}
-	// The slots that were not read may have had ranges, which the source has moved to the manifests since.
+	// The slots that were not read may have had announcements, and ranges that the source has moved to the manifests.
 	*cursor = mark
 	return s.addManifestRanges(ctx)
 }
@@ -171,6 +175,7 @@ func (s *streamSync) copyConsecutivePacks(ctx context.Context, first, last uint6
 			}
 		}
 		s.addRanges(content.directory.Times.GetTenants())
+		s.noteAnnouncements(content.directory.Announcements)
 		s.index.Cursor.Sequence = max(s.index.Cursor.Sequence, content.id.Sequence)
 		onCopied(content.directory)
 	}
@@ -231,6 +236,8 @@ func (s *streamSync) addManifestRanges(ctx context.Context) error {
 		} else if err != nil {
 			return fmt.Errorf("source: %w", err)
 		}
+		isUrgent := stored.Manifest.RestrictsAccessOf(&manifest.Manifest{})
+		s.noteAnnouncements(pack.Announcements{id: {Revision: stored.Revision, IsUrgent: isUrgent}})
 		tenant := s.index.Tenants[id]
 		tenant.UncertainTimes, err = timerecord.ReadRanges(ctx, s.source, id, clock.MergeRanges(tenant.UncertainTimes, stored.Manifest.UncertainTimes)...)
 		return err

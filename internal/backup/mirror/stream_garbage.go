@@ -18,6 +18,9 @@ import (
 	"bilberry.dev/bilberry/internal/store/layout"
 )
 
+// sweepInterval is the time between two searches for the abandoned uploads of a stream.
+const sweepInterval = time.Hour
+
 // dropCompacted removes from the index what the mirrored manifests have. It reads
 // only those of the tenants of which the index has more than the source's.
 func (s *streamSync) dropCompacted(ctx context.Context) error {
@@ -66,7 +69,7 @@ func dropCovered(tenant *mirrorindex.Tenant, m *manifest.Manifest) {
 // no longer references. A sweep adds abandoned uploads too: the swap of this index fails that of a process that made them.
 func (s *streamSync) updateStreamGarbage(ctx context.Context, formerKeys map[string]bool, stored []mirrorindex.Garbage) error {
 	now, referenced := time.Now(), s.index.ListKeys()
-	if now.Sub(s.sweptAt) >= fullPassInterval {
+	if now.Sub(s.sweptAt) >= sweepInterval {
 		for object, err := range s.target.List(ctx, layout.MirrorData.FormatKey(s.id.Node, s.id.Number), "") {
 			if err != nil {
 				return fmt.Errorf("list the target: %w", err)

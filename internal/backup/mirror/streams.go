@@ -15,14 +15,18 @@ import (
 	"bilberry.dev/bilberry/internal/format/mirrorindex"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/log/stream"
+	"bilberry.dev/bilberry/internal/store/clusterrecord"
 	"bilberry.dev/bilberry/internal/store/layout"
+	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/register"
 )
 
 const (
 	// roundInterval trades the commits that a disaster loses against three PUTs for each stream.
-	roundInterval     = 10 * time.Second
-	streamConcurrency = 16
+	roundInterval         = 10 * time.Second
+	streamConcurrency     = 16
+	discoveryInterval     = 10 * time.Second
+	streamListingInterval = 5 * time.Minute
 )
 
 // streamStatus is what a process remembers of a stream, only to save requests and to report.
@@ -30,7 +34,9 @@ type streamStatus struct {
 	id chain.StreamID
 	// directories has the packs above the mark of the source's index.
 	directories map[mirrorindex.Cursor]*pack.Pack
-	sweptAt     time.Time
+	// urgent is true for the tenants whose announced revocation or deletion the target may lack.
+	urgent  map[chain.TenantID]bool
+	sweptAt time.Time
 	// isFinished is set once the stream is abandoned, and the target has nothing of it.
 	isFinished bool
 	// copiedAt is the start of the last round that succeeded, or zero once isFinished is set. It needs Mirror.mutex.
@@ -66,13 +72,9 @@ func (m *Mirror) listStreams(ctx context.Context, includesTarget bool) (statuses
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for id := range ids {
-		if !m.options.Shard.hasStream(id) {
-			continue
+		if m.options.Shard.hasStream(id) {
+			statuses = append(statuses, m.addStream(id, startTime))
 		}
-		if m.streams[id] == nil {
-			m.streams[id] = &streamStatus{id: id, directories: map[mirrorindex.Cursor]*pack.Pack{}, copiedAt: startTime}
-		}
-		statuses = append(statuses, m.streams[id])
 	}
 	return statuses, nil
 }
@@ -110,14 +112,15 @@ func (m *Mirror) syncStreams(ctx context.Context) error {
 	return parallel.ForEach(ctx, statuses, streamConcurrency, m.syncStream)
 }
 
-// followStreams runs until ctx ends. A stream with a long copy delays no other.
-func (m *Mirror) followStreams(ctx context.Context) {
-	var followers sync.WaitGroup
-	defer followers.Wait()
+// followStreams runs until ctx ends or it returns ErrEnded. A stream with a long copy delays no other.
+func (m *Mirror) followStreams(ctx context.Context, followers *sync.WaitGroup) error {
 	isFollowed := map[*streamStatus]bool{}
-	for isTargetListed := false; ; {
-		statuses, err := m.listStreams(ctx, !isTargetListed)
-		if isTargetListed = isTargetListed || err == nil; err != nil && ctx.Err() == nil {
+	for listedAt := (time.Time{}); ; {
+		startTime := time.Now()
+		statuses, err := m.discoverStreams(ctx, &listedAt)
+		if errors.Is(err, ErrEnded) {
+			return err
+		} else if err != nil && ctx.Err() == nil {
 			slog.Warn("the mirror cannot look for streams, and tries again", "error", err)
 		}
 		for _, status := range statuses {
@@ -126,10 +129,70 @@ func (m *Mirror) followStreams(ctx context.Context) {
 				followers.Go(func() { m.followStream(ctx, status) })
 			}
 		}
-		if !contextutil.Sleep(ctx, roundInterval) {
-			return
+		if !contextutil.Sleep(ctx, time.Until(startTime.Add(discoveryInterval))) {
+			return nil
 		}
 	}
+}
+
+// discoverStreams returns the new streams of the cluster's nodes, and all streams once in streamListingInterval.
+// A listing costs one request for each stream, so it only finds what the cluster record does not lead to.
+func (m *Mirror) discoverStreams(ctx context.Context, listedAt *time.Time) (statuses []*streamStatus, err error) {
+	startTime := time.Now()
+	if err := m.target.CheckWritable(ctx); err != nil {
+		return nil, err
+	}
+	record, err := clusterrecord.Read(ctx, m.source)
+	if err != nil && !clusterrecord.IsLost(err) {
+		return nil, fmt.Errorf("source: %w", err)
+	}
+	if len(record.Nodes) == 0 || startTime.Sub(*listedAt) >= streamListingInterval {
+		if statuses, err = m.listStreams(ctx, listedAt.IsZero()); err != nil {
+			return nil, err
+		}
+		*listedAt = startTime
+	}
+	err = parallel.ForEach(ctx, m.listNextStreams(record.Nodes), streamConcurrency, func(ctx context.Context, id chain.StreamID) error {
+		etag, err := objectstore.ReadETag(ctx, m.source, register.CopyKeys(pack.IndexKey(id))[0])
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		if etag != "" {
+			statuses = append(statuses, m.addStream(id, startTime))
+		}
+		return err
+	})
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if err == nil {
+		m.discoveredAt = startTime
+	}
+	return statuses, err
+}
+
+// listNextStreams returns the stream after the last known one of each of nodes in the shard.
+func (m *Mirror) listNextStreams(nodes []string) (ids []chain.StreamID) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	lastNumbers := map[string]uint64{}
+	for id := range m.streams {
+		lastNumbers[id.Node] = max(lastNumbers[id.Node], id.Number)
+	}
+	for _, node := range nodes {
+		if id := (chain.StreamID{Node: node, Number: lastNumbers[node] + 1}); m.options.Shard.hasStream(id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// addStream returns the status of id. It needs the mutex.
+func (m *Mirror) addStream(id chain.StreamID, noticedAt time.Time) *streamStatus {
+	if m.streams[id] == nil {
+		m.streams[id] = &streamStatus{
+			id: id, directories: map[mirrorindex.Cursor]*pack.Pack{}, urgent: map[chain.TenantID]bool{}, copiedAt: noticedAt,
+		}
+	}
+	return m.streams[id]
 }
 
 func (m *Mirror) followStream(ctx context.Context, status *streamStatus) {
@@ -137,7 +200,7 @@ func (m *Mirror) followStream(ctx context.Context, status *streamStatus) {
 		nextTime := time.Now().Add(roundInterval)
 		if err := m.syncStream(ctx, status); err != nil && ctx.Err() == nil {
 			slog.Warn("the mirror cannot copy packs, and tries again", "error", err)
-			nextTime = time.Now().Add(listingInterval)
+			nextTime = time.Now().Add(retryInterval)
 		}
 		if !contextutil.Sleep(ctx, time.Until(nextTime)) {
 			return

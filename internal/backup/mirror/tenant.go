@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
 	"time"
 
@@ -201,12 +200,11 @@ func (s *tenantSync) prepareStoredManifest(ctx context.Context) error {
 			Mirror: &manifest.MirrorState{StoreEpoch: s.record.StoreEpoch},
 		})
 	}
-	isNewlyDeleted := original.IsDeleted() && !s.stored.IsDeleted()
-	if !s.stored.hasState() || s.stored.Mirror == nil || !isNewlyDeleted && reflect.DeepEqual(original.Tokens, s.stored.Tokens) {
+	if !s.stored.hasState() || s.stored.Mirror == nil || !original.RestrictsAccessOf(s.stored.Manifest) {
 		return nil
 	}
 	next := s.stored.Clone()
-	if next.Tokens = original.Tokens; isNewlyDeleted {
+	if next.Tokens = original.Tokens; original.IsDeleted() && !s.stored.IsDeleted() {
 		next.DeletedAt, next.HasHeldName, next.PendingName = original.DeletedAt, original.HasHeldName, nil
 	}
 	return s.swapManifest(ctx, next)

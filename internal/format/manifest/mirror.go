@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"maps"
 	"slices"
 
 	"bilberry.dev/bilberry/internal/base/chain"
@@ -44,6 +45,12 @@ func (m *Manifest) ListBranches() []Branch {
 		return m.Branches
 	}
 	return slices.Concat(m.Branches, m.Mirror.Branches)
+}
+
+// RestrictsAccessOf reports whether m has other revocations than previous, or a deletion that previous lacks.
+func (m *Manifest) RestrictsAccessOf(previous *Manifest) bool {
+	return m.IsDeleted() && !previous.IsDeleted() ||
+		m.Tokens.Epoch != previous.Tokens.Epoch || !maps.Equal(m.Tokens.Revoked, previous.Tokens.Revoked)
 }
 
 // GetReplayedGeneration returns the current generation. One that shares the snapshot of

@@ -60,6 +60,8 @@ type Pack struct {
 	Events []Event `json:"events,omitempty"`
 	// Times has every range that the tenants' manifests may lack, so that a later pack replaces a lost one.
 	Times *Times `json:"times,omitzero"`
+	// Announcements needs Times.
+	Announcements Announcements `json:"announcements,omitempty"`
 	// SealedIndex is set only in a seal. It is the index at the end of the epoch.
 	SealedIndex *Index `json:"sealed_index,omitzero"`
 }

@@ -14,6 +14,8 @@ var (
 	packFormat = chain.Format{Name: "pack", Magic: "BBPK", Version: 1}
 	// timesPackFormat is packFormat with Times after the events.
 	timesPackFormat = chain.Format{Name: packFormat.Name, Magic: packFormat.Magic, Version: 2}
+	// announcingPackFormat is timesPackFormat with Announcements after the times.
+	announcingPackFormat = chain.Format{Name: packFormat.Name, Magic: packFormat.Magic, Version: 3}
 )
 
 const (
@@ -42,6 +44,10 @@ func (p *Pack) Encode(body []byte) []byte {
 	if p.Times != nil {
 		buffer = appendTimes(buffer, p.Times)
 		copy(buffer, timesPackFormat.EncodeHeader())
+		if len(p.Announcements) > 0 {
+			buffer = appendAnnouncements(buffer, p.Announcements)
+			copy(buffer, announcingPackFormat.EncodeHeader())
+		}
 	}
 	if p.SealedIndex != nil {
 		buffer = append(buffer, p.SealedIndex.Encode()...)
@@ -68,11 +74,12 @@ func Decode(encoded []byte) (*Pack, error) {
 		hashDirectory(encoded[:checksumOffset], directoryOffset) != chain.DecodeChecksum(encoded[checksumOffset:]) {
 		return nil, fmt.Errorf("pack of %d bytes is truncated or its directory checksum does not match", len(encoded))
 	}
-	hasTimes := bytes.HasPrefix(encoded, timesPackFormat.EncodeHeader())
+	hasAnnouncements := bytes.HasPrefix(encoded, announcingPackFormat.EncodeHeader())
+	hasTimes := hasAnnouncements || bytes.HasPrefix(encoded, timesPackFormat.EncodeHeader())
 	if err := packFormat.CheckHeader(encoded); err != nil && !hasTimes {
 		return nil, err
 	}
-	directory, err := decodeDirectory(encoded[directoryOffset:footerOffset], int64(directoryOffset), hasTimes)
+	directory, err := decodeDirectory(encoded[directoryOffset:footerOffset], int64(directoryOffset), hasTimes, hasAnnouncements)
 	if err != nil {
 		return nil, fmt.Errorf("pack directory: %w", err)
 	}
@@ -82,7 +89,7 @@ func Decode(encoded []byte) (*Pack, error) {
 	return directory, nil
 }
 
-func decodeDirectory(encoded []byte, dataEnd int64, hasTimes bool) (*Pack, error) {
+func decodeDirectory(encoded []byte, dataEnd int64, hasTimes, hasAnnouncements bool) (*Pack, error) {
 	decoder := chain.NewDecoder(encoded)
 	directory := &Pack{
 		Stream:            chain.StreamID{Node: decoder.ReadString(), Number: decoder.ReadUvarint()},
@@ -93,6 +100,9 @@ func decodeDirectory(encoded []byte, dataEnd int64, hasTimes bool) (*Pack, error
 	}
 	if hasTimes {
 		directory.Times = readTimes(decoder)
+	}
+	if hasAnnouncements {
+		directory.Announcements = readAnnouncements(decoder)
 	}
 	exceedsData := func(event Event) bool { return event.Offset+event.Length > dataEnd }
 	if directory.ConfirmedSequence >= directory.Sequence || slices.ContainsFunc(directory.Events, exceedsData) {

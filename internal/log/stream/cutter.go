@@ -171,6 +171,7 @@ func (c *cutter) submitPack(ctx context.Context, kind packKind, next *pendingPac
 	directory := next.directory
 	directory.Stream, directory.ID = c.writer.id, pack.ID{Epoch: c.writer.epoch, Sequence: c.sequence}
 	directory.ConfirmedSequence, directory.CopyOffsets = c.writer.getCutterInput().mark, c.writer.selectPackOffsets(c.log.CopyOffsets())
+	c.writer.addAnnouncements(directory)
 	next.kind, next.encoded, next.flushCount, next.packRequestCount = kind, directory.Encode(body), c.closure.flushCount, c.packRequestCount
 	c.publisher.submitPack(ctx, next)
 }

@@ -37,6 +37,8 @@ type Writer struct {
 	index pack.Index
 	// pendingRanges has the published ranges that manifests may lack. From format 5, index has them too.
 	pendingRanges pack.TenantRanges
+	// announcements waits for the next pack.
+	announcements pack.Announcements
 	// confirmedSequence is the ConfirmedSequence of the pack at index.Mark.
 	confirmedSequence uint64
 	// packStarts covers the published packs that may have uncompacted pieces.

@@ -94,6 +94,9 @@ func (w witness) compareWith(current *Stored) witnessState {
 	return state
 }
 
+// GetWitnessETag returns that of the witness which was read or written with v. It is empty if there was none.
+func (v *Stored) GetWitnessETag() string { return v.witness.etag }
+
 // LacksWitness reports whether ReadVerified would write the witness of v. No rollback precedes the first revision.
 func (v *Stored) LacksWitness() bool {
 	return v.Manifest.IsWitnessed && v.Revision > 1 && !v.witness.isCurrent

@@ -1,0 +1,159 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/parallel"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/format/pack"
+	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/layout"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/store/register"
+)
+
+// tenantStatus is what a process remembers of a tenant, only to save requests and to report.
+type tenantStatus struct {
+	TenantReport
+	// revision and witnessETag are those of the source's manifest in the last attempt.
+	revision    uint64
+	witnessETag string
+	// changedAt is the first sign of a change that no attempt has started on, or zero.
+	changedAt time.Time
+	// outdatedSince is the first sign of a change that is not mirrored, or zero.
+	outdatedSince time.Time
+	// garbageDueAt is zero if the mirrored manifest has no garbage.
+	garbageDueAt time.Time
+	attemptedAt  time.Time
+	isRunning    bool
+	// scrub is nil until the target has a state of the tenant.
+	scrub *manifest.MirrorScrub
+}
+
+// noteChange makes an attempt on id due, and returns its status. It needs the mutex.
+func (m *Mirror) noteChange(id chain.TenantID, noticedAt time.Time) *tenantStatus {
+	status := m.statuses[id]
+	if status == nil {
+		status = &tenantStatus{TenantReport: TenantReport{ID: id}}
+		m.statuses[id] = status
+	}
+	if status.changedAt.IsZero() {
+		status.changedAt = noticedAt
+	}
+	if status.outdatedSince.IsZero() {
+		status.outdatedSince = noticedAt
+	}
+	m.outdated[id] = status
+	return status
+}
+
+// isDue spaces the attempts on a tenant that stays outdated, since a fork may wait minutes for the copy of its source.
+func (s *tenantStatus) isDue(now time.Time) bool {
+	delay := min(max(now.Sub(s.outdatedSince)/4, retryInterval), maxRetryInterval)
+	return !s.isRunning && (!s.changedAt.IsZero() || now.Sub(s.attemptedAt) >= delay)
+}
+
+// listChanges notes the tenants of the shard whose witness has changed, or whose garbage is due. A manifest
+// without a witness, or whose change a stale listing has missed, is found only if isFull is set.
+func (m *Mirror) listChanges(ctx context.Context, isFull bool) error {
+	startTime := time.Now()
+	etags, err := listWitnessETags(ctx, m.source)
+	if err != nil {
+		return err
+	}
+	ids := slices.Collect(maps.Keys(etags))
+	if isFull {
+		for _, store := range []objectstore.Store{m.source, m.target} {
+			listed, err := catalog.ListTenantIDs(ctx, store)
+			if ids = append(ids, listed...); err != nil {
+				return err
+			}
+		}
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, id := range ids {
+		if m.statuses[id] == nil && m.options.Shard.hasTenant(id) {
+			m.noteChange(id, startTime)
+		}
+	}
+	for id, status := range m.statuses {
+		// An attempt that has ended since the listing began may have read a later witness.
+		isChanged := status.witnessETag != etags[id] && status.attemptedAt.Before(startTime) && !status.isRunning
+		if isFull || isChanged || !status.garbageDueAt.IsZero() && status.garbageDueAt.Before(startTime) {
+			m.noteChange(id, startTime)
+		}
+	}
+	m.listingDueAt = time.Now().Add(max(minListingInterval, listingIntervalFactor*time.Since(startTime)))
+	return nil
+}
+
+func listWitnessETags(ctx context.Context, store objectstore.Store) (map[chain.TenantID]string, error) {
+	etags, prefix := map[chain.TenantID]string{}, layout.ManifestWitness.FormatKey()
+	for object, err := range store.List(ctx, prefix, "") {
+		if err != nil {
+			return nil, fmt.Errorf("list the source's manifest witnesses: %w", err)
+		}
+		var id chain.TenantID
+		if id.UnmarshalText([]byte(strings.TrimPrefix(object.Key, prefix))) == nil {
+			etags[id] = object.ETag
+		}
+	}
+	return etags, nil
+}
+
+// noteAnnouncements takes those of a pack, or stands in for those of packs that were not read.
+// A process acts on them for the tenants of every shard, because no other one reads its streams.
+func (s *streamSync) noteAnnouncements(announcements pack.Announcements) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for id, announcement := range announcements {
+		if status := s.statuses[id]; status == nil || status.revision != announcement.Revision || s.outdated[id] != nil {
+			s.noteChange(id, time.Now())
+			s.urgent[id] = s.urgent[id] || announcement.IsUrgent
+		}
+	}
+}
+
+// copyRestrictions precedes the swap of the index, so that the target has no commit without the revocations and
+// deletions that were announced with it or before it. A tenant whose own records fail does not hold up its stream.
+func (s *streamSync) copyRestrictions(ctx context.Context) error {
+	maps.DeleteFunc(s.urgent, func(_ chain.TenantID, isUrgent bool) bool { return !isUrgent })
+	ids := slices.Collect(maps.Keys(s.urgent))
+	err := parallel.ForEach(ctx, ids, tenantConcurrency, func(ctx context.Context, id chain.TenantID) error {
+		err := (&tenantSync{Mirror: s.Mirror, id: id}).restrictStored(ctx)
+		isOutage := failure.CodeOf(err) == failure.Unavailable && !errors.Is(err, objectstore.ErrUnreadable)
+		if isOutage || errors.Is(err, register.ErrConflict) {
+			return fmt.Errorf("copy the revocations of tenant %s: %w", id, err)
+		}
+		return ctx.Err()
+	})
+	if err == nil {
+		clear(s.urgent)
+	}
+	return err
+}
+
+// restrictStored gives the mirrored manifest the revocations and the deletion of the source's, and copies no data.
+func (s *tenantSync) restrictStored(ctx context.Context) (err error) {
+	for range maxAttemptCount {
+		if err = s.readStored(ctx); err != nil || !s.stored.hasState() {
+			return err
+		}
+		if hasSource, err := s.readOriginal(ctx); err != nil || !hasSource {
+			return err
+		}
+		if err = s.prepareStoredManifest(ctx); !errors.Is(err, register.ErrConflict) {
+			break
+		}
+	}
+	return err
+}
