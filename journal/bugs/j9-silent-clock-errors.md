@@ -24,7 +24,9 @@ A replica cannot make that comparison itself: to it, a late time in a message eq
 - The owner and the replica that confirms the commit are both paused with their clocks, or there is no replica. The owner crashes before it has stored the range, and the node that seals the log has a correct clock. That equals a commit, a slow upload, a crash and a downtime.
 - Every clock, including the store's, is wrong by the same amount: after a step while the node was down, or after a step back whose correction no running node sees. That equals correct clocks.
 
-The first is now closed by a refusal, which P3 allows since format 5. The second is assumption A2 if the machines were off. It stays open if only the processes were stopped, since the uptime shows the step (`TestStepOfEveryClockBetweenTwoProcessesOfOneBootSelectsNoOtherCommit`). Both are in [A seal depends only on its stream](../seal-depends-only-on-its-stream.md).
+The first is now closed by a refusal, which P3 allows since format 5. The second is assumption A2 if the machines were off. Both are in [A seal depends only on its stream](../seal-depends-only-on-its-stream.md).
+
+**If only the processes were stopped,** the uptime shows the step. A node saves the kernel's boot id and its own time less the uptime. If no clock that the next process finds plausible continues that time, it records a jump, as a running node would. It keeps the old value during the period that a step back repeats, so a second restart finds the step again. A running node also holds commit times at its closed time in that period, which a new process does not, so every commit in it now gets the range of a wrong jump. The saved value casts no vote: it would have changed which clock a starting node follows, and only the ranges were missing. Test: `TestStepOfEveryClockBetweenTwoProcessesOfOneBootSelectsNoOtherCommit`.
 
 An answer shows only a pause that is longer than its own delay. [A later answer](n652-slow-answer-hides-a-pause.md) gives a shorter one its range.
 

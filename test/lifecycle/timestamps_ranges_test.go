@@ -18,7 +18,6 @@ import (
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/register"
 	"bilberry.dev/bilberry/internal/store/timerecord"
-	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 )
@@ -265,14 +264,46 @@ func TestCrashThatAReplicaSurvivesLeavesTheDowntimeExact(t *testing.T) {
 }
 
 func TestStepOfEveryClockBetweenTwoProcessesOfOneBootSelectsNoOtherCommit(t *testing.T) {
-	runTimeline(t, 1, func(l *timeline) {
-		l.restartAllNodes(func() { // The machine stays on.
-			time.Sleep(time.Minute)
-			l.setClockErrors(-20*time.Second, -20*time.Second)
+	for label, testCase := range map[string]struct {
+		nodeCount, restartCount int
+		step                    time.Duration
+	}{
+		"back":                     {1, 0, -20 * time.Second},
+		"back, on every machine":   {3, 0, -40 * time.Second},
+		"back, then a restart":     {1, 1, -40 * time.Second},
+		"forward":                  {1, 0, 20 * time.Second},
+		"forward, on all machines": {3, 0, 20 * time.Second},
+	} {
+		t.Run(label, func(t *testing.T) {
+			runTimeline(t, testCase.nodeCount, func(l *timeline) {
+				l.commitRows(1)
+				l.restartAllNodes(func() { // The machines stay on.
+					time.Sleep(3 * testCase.step.Abs())
+					l.setClockErrors(testCase.step, testCase.step)
+				})
+				for range testCase.restartCount {
+					time.Sleep(10 * time.Second)
+					l.restartAllNodes(func() {})
+				}
+				l.commitRows(2)
+				time.Sleep(time.Minute)
+				require.True(l.t, l.checkSample(l.samples[0]), "a timestamp before the step")
+				require.NoError(l.t, l.findWrongAnswer(l.samples[1]))
+				require.False(l.t, l.checkSample(l.samples[1]), "a timestamp that was repeated or skipped")
+			})
 		})
-		l.commitRows(2)
+	}
+}
+
+func TestStepThatARunningNodeHasRecordedIsNotRecordedAgainAtItsRestart(t *testing.T) {
+	runTimeline(t, 1, func(l *timeline) {
+		l.skipped += 20 * time.Second // The machine is suspended.
+		l.setClockErrors(0, 0)
 		time.Sleep(time.Minute)
-		knownbug.ExpectFailure(l.t, "j9", `selects txid \d+, expected`, l.findWrongAnswer(l.samples[0]))
+		l.restartAllNodes(func() {})
+		l.commitRows(2)
+		require.Zero(l.t, l.countInexactSamples())
+		require.Empty(l.t, l.readManifest().UncertainTimes)
 	})
 }
 

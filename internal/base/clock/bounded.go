@@ -40,6 +40,8 @@ type Bounded struct {
 	errorBound     interval
 	uncertainty    uncertainty
 	jumps          jumpSum
+	// anchoredOffset continues the time of the previous process by the machine's uptime. It is zero after a reboot.
+	anchoredOffset offset
 }
 
 // NewBounded returns a Bounded that follows machine until the store has answered.
@@ -237,6 +239,9 @@ func (b *Bounded) runElection() {
 	b.errorBound = b.uncertainty.debounceError(disputedBound.extendTo(votes.boundPause(next.offset)))
 	b.uncertainty.recordError(lastOld, firstNew, b.errorBound)
 	b.uncertainty.recordSupport(max(lastOld, firstNew), disputedBound == interval{} && !isJump)
+	if previous.confidence == unchecked {
+		b.recordStepSinceAnchor(firstNew, next.offset)
+	}
 	if isJump {
 		// Now returns the machine's time, which is up to tolerance away from the elected one.
 		b.uncertainty.recordJump(lastOld.Add(tolerance), firstNew.Add(-tolerance), size)

@@ -16,6 +16,8 @@ import (
 type Environment struct {
 	// Clock is the machine's wall clock, which may be wrong.
 	Clock clock.Clock
+	// ReadBoot identifies the machine's boot, and returns its uptime.
+	ReadBoot func() clock.Boot
 	// FS holds the data directory.
 	FS vfs.FS
 	// Listen opens the node's address, and Dial connects to other nodes.
@@ -32,6 +34,9 @@ type Environment struct {
 func (e Environment) applyDefaults() Environment {
 	e.FS = vfs.OrOS(e.FS)
 	e.Capacities = e.Capacities.ApplyDefaults()
+	if e.ReadBoot == nil {
+		e.ReadBoot = clock.ReadBoot
+	}
 	if e.Listen == nil {
 		e.Listen = inbound.Listen
 	}

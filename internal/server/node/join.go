@@ -171,6 +171,7 @@ func (n *node) saveStreamPosition(writer *stream.Writer, position streamPosition
 		LocationID:     n.location.GetID(),
 		Stream:         position,
 		ConfirmedTime:  n.clock.GetConfirmedTime(),
+		BootAnchor:     n.clock.UpdateAnchor(n.binding.getState().BootAnchor, n.readBoot()),
 		ExpiryTime:     n.clock.GetExpiryTime(),
 		PeerNodes:      n.membership.ListProvedPeers(),
 	})

@@ -50,6 +50,7 @@ type node struct {
 	clock   *clock.Bounded
 	// machineClock is what this node tells its peers, so that each of their readings is independent.
 	machineClock clock.Clock
+	readBoot     func() clock.Boot
 	timeRecorder *timerecord.Recorder
 	files        vfs.FS
 	resources    resource.Account
@@ -147,7 +148,7 @@ func newNode(lifetime context.Context, settings config.Config, version string, e
 	n := &node{
 		config: settings, version: version, files: environment.FS, startedAt: time.Now(),
 		clock: clock.NewBounded(environment.Clock), machineClock: environment.Clock, repeatedStop: environment.RepeatedStop,
-		resources: newAccount(settings, environment),
+		resources: newAccount(settings, environment), readBoot: environment.ReadBoot,
 	}
 	n.scheduler = timeslice.NewScheduler(int(n.resources.Machine.CPUs), n.resources.CPU)
 	n.startupProblem.Store(new("the node is starting"))

@@ -27,6 +27,7 @@ const startupRetryInterval = 250 * time.Millisecond
 // node are waiting, so with a store that has passed before, only their requests wait for the test.
 func (n *node) runIncarnations(ctx context.Context) error {
 	n.clock.ContinueConfirmedTime(n.binding.saved.ConfirmedTime)
+	n.clock.ContinueAnchor(n.binding.saved.BootAnchor, n.readBoot())
 	group, ctx := errgroup.WithContext(ctx)
 	storePassed := make(chan struct{})
 	group.Go(func() error {

@@ -17,6 +17,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/control/cluster"
@@ -53,6 +54,8 @@ type bindingState struct {
 	ExpiryTime chain.Time `json:"expiry_time,omitempty"`
 	// ConfirmedTime is a time on which the clocks agreed, so that the commits of the next process really follow it.
 	ConfirmedTime chain.Time `json:"confirmed_time,omitempty"`
+	// BootAnchor shows the next process of the same boot that every clock was stepped in between.
+	BootAnchor clock.BootAnchor `json:"boot_anchor,omitzero"`
 	// Manifests is not modified once it is saved.
 	Manifests tenant.ManifestVersions `json:"manifests,omitempty"`
 }

@@ -1,10 +1,12 @@
 package cluster
 
 import (
+	"fmt"
 	"sync/atomic"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/clock"
 )
 
 // TrueClock is the time of an observer who is never suspended. The bubble's time is every machine's
@@ -30,4 +32,16 @@ func (m *Machine) SetClockOffset(offset time.Duration) { m.clockOffset.Store(int
 
 func (m *Machine) readClock() chain.Time {
 	return chain.TimeOf(m.cluster.options.Clock.Now().Add(time.Duration(m.clockOffset.Load())))
+}
+
+func (m *Machine) recordBoot() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.bootCount, m.bootTime = m.bootCount+1, m.cluster.options.Clock.Now()
+}
+
+func (m *Machine) readBoot() clock.Boot {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return clock.Boot{ID: fmt.Sprintf("%s.%d", m.ID, m.bootCount), Uptime: m.cluster.options.Clock.Now().Sub(m.bootTime)}
 }

@@ -41,10 +41,13 @@ type Machine struct {
 	settings   config.Config
 	process    *process
 	startCount int
+	// bootCount and bootTime, a true time, describe the last boot.
+	bootCount int
+	bootTime  time.Time
 }
 
 func (c *Cluster) newMachine(id string) *Machine {
-	m := &Machine{ID: id, Disk: memfs.NewDisk(0), cluster: c}
+	m := &Machine{ID: id, Disk: memfs.NewDisk(0), cluster: c, bootTime: c.options.Clock.Now()}
 	m.SetSettings(c.options.Settings)
 	return m
 }
@@ -127,6 +130,7 @@ func (m *Machine) CutPower(seed uint64) (restore func()) {
 	m.Kill()
 	m.Disk.CutPower(seed)
 	return func() {
+		m.recordBoot()
 		unblock()
 		release()
 	}

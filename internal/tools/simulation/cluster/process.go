@@ -51,6 +51,7 @@ func (m *Machine) startProcess(ctx context.Context, number int, settings config.
 		// A seed must not depend on the machine that runs it.
 		Capacities:     resource.Capacities{CPUs: 4, MemoryBytes: 8 << 30, Descriptors: cmp.Or(m.cluster.options.Descriptors, 1<<16)},
 		Clock:          m.readClock,
+		ReadBoot:       m.readBoot,
 		Listen:         endpoint.Listen,
 		Dial:           m.cluster.withPeerCallObserver(withDialTimeout(endpoint.Dial)),
 		StoreTransport: &storeTransport{process: p, source: source, next: m.cluster.Store.NewTransport(m.ID)},
