@@ -33,7 +33,7 @@ const (
 
 // PointOperations lists the values of Options.Operations, in the order in which they run.
 // A rewind is last, because it starts a generation and so ends the long history.
-var PointOperations = []string{"query", "scan", "fork", "expiring-forks", "rewind"}
+var PointOperations = []string{"query", "scan", "fork", "fork-scan", "fork-writes", "expiring-forks", "rewind"}
 
 // pointTrial measures the ways of getting back a past point of one tenant.
 type pointTrial struct {
@@ -50,7 +50,8 @@ func (t *trial) runPointInTime(ctx context.Context) error {
 		return err
 	}
 	measurements := []func(context.Context) error{
-		p.measureQueries, p.measureScan, p.measureForks, p.measureExpiringForks, p.measureRewinds,
+		p.measureQueries, p.measureScan, p.measureForks, p.measureForkScan, p.measureForkWrites,
+		p.measureExpiringForks, p.measureRewinds,
 	}
 	for index, name := range PointOperations {
 		if slices.Contains(t.Operations, name) {
@@ -137,18 +138,25 @@ func (p *pointTrial) measureQueries(ctx context.Context) error {
 }
 
 func (p *pointTrial) measureScan(ctx context.Context) error {
-	commit, rowCount := p.chooseCommit(), min(p.source.SizeBytes/oltpRowBytes, maxScannedRowCount)
+	commit := p.chooseCommit()
 	database := p.formatPastDatabase(commit)
+	if err := p.measureColdScan(ctx, "scan", database); err != nil {
+		return err
+	}
+	return checkLastEvent(ctx, p.service.ChooseNode().Client, database, commit, 0)
+}
+
+func (p *pointTrial) measureColdScan(ctx context.Context, metricPrefix, database string) error {
+	rowCount := min(p.source.SizeBytes/oltpRowBytes, maxScannedRowCount)
 	seconds, err := p.measureCold(ctx, func(node *client.Client) error {
 		return checkSingleRow(ctx, node.WithQueryTimeout(time.Hour), database, client.Values{rowCount * oltpBodyBytes},
 			"SELECT sum(octet_length(body)) FROM items WHERE id <= ?", rowCount)
 	})
-	if err != nil {
-		return err
+	if err == nil {
+		p.result.Metrics.add(metricPrefix+"_s", float64(seconds))
+		p.result.Metrics.add(metricPrefix+"_mb_per_s", float64(rowCount*oltpBodyBytes)/1e6/float64(seconds))
 	}
-	p.result.Metrics.add("scan_s", float64(seconds))
-	p.result.Metrics.add("scan_mb_per_s", float64(rowCount*oltpBodyBytes)/1e6/float64(seconds))
-	return checkLastEvent(ctx, p.service.ChooseNode().Client, database, commit, 0)
+	return err
 }
 
 // forkAndWrite creates the fork name at commit, with the further request fields, and commits to it.

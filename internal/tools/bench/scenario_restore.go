@@ -66,7 +66,11 @@ func (t *trial) createHashedTenant(ctx context.Context, tenant workload.Tenant) 
 	if err != nil {
 		return check, 0, err
 	}
-	return newHashCheck(tenant.Name, latestTxid, compared, expected), info.Size(), t.system.AddTenant(ctx, tenant.Name, path)
+	startTime := time.Now()
+	if err = t.system.AddTenant(ctx, tenant.Name, path); t.service != nil {
+		t.result.Metrics.add("import_mb_per_s", float64(info.Size())/1e6/time.Since(startTime).Seconds())
+	}
+	return newHashCheck(tenant.Name, latestTxid, compared, expected), info.Size(), err
 }
 
 func (m *Metrics) addTransfer(prefix string, usage process.Usage, sizeBytes int64) {
