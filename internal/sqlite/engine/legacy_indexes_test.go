@@ -1,6 +1,7 @@
 package engine_test
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"sync"
@@ -12,6 +13,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 	"bilberry.dev/bilberry/internal/sqlite/engine/enginetest"
+	"bilberry.dev/bilberry/internal/sqlite/pastsql"
 )
 
 // otherProcessorIndexes has definitions, and a query that gives 1 unless it uses the index.
@@ -145,4 +147,22 @@ func TestReadersThatWaitForTheIndexCheckLeaveItAConnection(t *testing.T) {
 		})
 	}
 	readers.Wait()
+}
+
+func TestPastPointDoesWithoutAnIndexOfAnotherProcessor(t *testing.T) {
+	for name, test := range otherProcessorIndexes {
+		t.Run(name, func(t *testing.T) {
+			source := enginetest.Open(t, enginetest.Options{ImportPath: createOnOtherProcessor(t, test.definition)})
+			point := pastsql.Open(source.Store.BeginRead(), engine.Options{}, context.Context.Err)
+			session, err := point.OpenSession(t.Context())
+			require.NoError(t, err)
+			requireValue(t, session, test.query, 1)
+			require.NoError(t, point.Close())
+
+			fork := enginetest.Open(t, enginetest.Options{Base: source.Store.BeginRead()}).OpenSession(t)
+			requireValue(t, fork, test.query, 1)
+			executeAll(t, fork, "DELETE FROM points WHERE x > 100")
+			requireValue(t, fork, "PRAGMA integrity_check", "ok")
+		})
+	}
 }
