@@ -56,69 +56,13 @@ func (t *transition) handleInspection(event Event) {
 	}
 }
 
-// startClaim restores a live tenant's database before it changes the manifest, so a tenant whose
-// backup is damaged waits for the node that has its files. A deleted tenant need not wait: that
-// node keeps its files and offers them when it returns.
-func (t *transition) startClaim() {
-	t.Task = Reconciliation
-	if t.Existence == Live {
-		t.await(CopyDatabase)
-	} else {
-		t.await(CommitClaim)
-	}
-}
-
-func (t *transition) startIncomingMove(task Task) {
-	t.Task = task
-	if t.Ownership != Incoming {
-		t.Ownership = Foreign
-	}
-	t.await(CopyDatabase)
-}
-
-func (t *transition) handleCopyResult(event Event) {
-	// An owner that recorded Unrepairable has no database either, so nothing is lost by going on.
-	isLossRecorded := event.Kind == BackupDamaged && event.Protection == Unrepairable
-	isClaim := t.Task == Reconciliation
-	if event.Kind == Succeeded {
-		t.Copy = CopyStandby
-	}
-	switch {
-	case isClaim && event.Kind == Succeeded:
-		t.await(CommitClaim)
-	case isClaim && (isLossRecorded || event.Kind == LossAccepted):
-		t.await(CommitClaimWithoutDatabase)
-	case event.Kind != Succeeded && !isLossRecorded:
-		t.failTask()
-	case t.Task == MoveAttach:
-		t.Ownership = Incoming
-		t.await(JoinStream)
-	default:
-		t.finishTask()
-	}
-}
-
-func (t *transition) continueArrival(event Event) {
-	switch {
-	case t.Awaited == Load && event.Kind == Loaded:
-		t.Existence, t.Name, t.Copy = event.Existence, event.Name, event.Copy
-		t.settleName()
-	case t.Awaited == Load:
+func (t *transition) handleLoad(event Event) {
+	if event.Kind != Loaded {
 		t.failAndUnload()
-	case t.Awaited == JoinStream && event.Kind == Succeeded:
-		t.finishTask()
-	case t.Awaited != JoinStream && event.Kind == Succeeded:
-		t.Ownership = Loading
-		t.await(Load)
-	case t.Awaited != JoinStream && event.Kind == Refused:
-		t.await(Inspect) // Another node changed the manifest first.
-	case t.Awaited != JoinStream:
-		// The claim may still take effect, so the next read must not wait for a standby period.
-		t.Ownership, t.Copy = OwnerUnknown, CopyUnverified
-		t.failTask()
-	default:
-		t.failTask()
+		return
 	}
+	t.Existence, t.Name, t.Copy = event.Existence, event.Name, event.Copy
+	t.settleName()
 }
 
 func (t *transition) settleName() {

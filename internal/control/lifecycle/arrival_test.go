@@ -13,6 +13,7 @@ func TestLostClaimLeavesTheTenantForeign(t *testing.T) {
 		{Kind: ReconcileRequested},
 		{Kind: Inspected, Existence: Live, Ownership: Abandoned},
 		{Kind: Succeeded}, // CopyDatabase
+		{Kind: Succeeded}, // JoinStream
 		{Kind: Refused},   // CommitClaim
 		{Kind: Inspected, Existence: Live, Ownership: Foreign, Copy: CopyUnverified},
 	} {

@@ -182,6 +182,7 @@ func TestExplorationFindsPlantedMistakes(t *testing.T) {
 		"an in-place restore preserves no undo state": skipAction(PreserveState, Succeeded),
 		"a creation is discarded without a fence":     skipAction(FenceCreation, Succeeded),
 		"a tenant is served without binding its name": skipAction(BindName, Succeeded),
+		"a claim is committed outside the stream":     skipAction(JoinStream, Succeeded),
 		"a handoff is sent while attached":            skipAction(Detach, Succeeded),
 		"an unknown commit is rolled back":            confuseResults(OverwriteDatabase, Failed, Refused),
 		"a damaged tenant is claimed without consent": confuseResults(CopyDatabase, BackupDamaged, LossAccepted),

@@ -27,6 +27,7 @@ type taskFacts struct {
 	isCreationUnfinished, isCreationFenced       bool
 	isBackupReadBack                             bool
 	isNamePending, hasCreationOrUndeletionFailed bool
+	isDatabaseNeeded, hasJoinedStream            bool
 	isLossAcceptedOrRecorded                     bool
 }
 
@@ -88,13 +89,16 @@ func (o *observer) observeResult(event Event) {
 	case Inspect:
 		isRead := event.Kind == Inspected
 		*facts = taskFacts{
-			isCreationUnfinished: isRead && event.Existence == Creating,
+			isCreationUnfinished: isRead && event.Existence == Creating, isDatabaseNeeded: event.Existence == Live,
 		}
 	case FenceCreation:
 		facts.isCreationFenced = facts.isCreationUnfinished && succeeded
 	case VerifyBackup:
 		facts.isBackupReadBack = event.Kind == BackupVerified
+	case JoinStream:
+		facts.hasJoinedStream = succeeded
 	case CopyDatabase:
+		facts.isDatabaseNeeded = facts.isDatabaseNeeded && !succeeded
 		facts.isLossAcceptedOrRecorded = event.Kind == LossAccepted || event.Kind == BackupDamaged &&
 			event.Protection == Unrepairable
 	case Load:
@@ -166,7 +170,9 @@ func (o *observer) checkAction(event Event, action Action) error {
 	case CommitHandoff, BeginUndeletion:
 		isAllowed = o.isDetached
 	case CommitClaimWithoutDatabase:
-		isAllowed = facts.isLossAcceptedOrRecorded
+		isAllowed = facts.isLossAcceptedOrRecorded && facts.hasJoinedStream
+	case CommitClaim:
+		isAllowed = !facts.isDatabaseNeeded && facts.hasJoinedStream
 	}
 	if !isAllowed {
 		return fmt.Errorf("action %q with evidence %q is not allowed by %+v", action.Kind, action.Evidence, *o)

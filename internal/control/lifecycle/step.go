@@ -128,10 +128,10 @@ func (t *transition) handleResult(event Event) {
 		t.handleInspection(event)
 	case InstallFiles, CommitCreation:
 		t.continueCreation(event)
-	case CopyDatabase:
-		t.handleCopyResult(event)
-	case CommitClaim, CommitClaimWithoutDatabase, JoinStream, Load:
-		t.continueArrival(event)
+	case CopyDatabase, JoinStream, CommitClaim, CommitClaimWithoutDatabase:
+		t.continueTransfer(event)
+	case Load:
+		t.handleLoad(event)
 	case PinSource, BindName, RecordName:
 		t.continueNaming(event)
 	case FenceCreation, DiscardObjects, LeaveStream, DiscardCopy, RetireCopy:

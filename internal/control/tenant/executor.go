@@ -175,7 +175,7 @@ func (e *executor) performAction(ctx context.Context, next lifecycle.Action, ava
 		slog.Debug("destructive action", "tenant_id", e.id, "action", next.Kind, "evidence", next.Evidence)
 	}
 	switch next.Kind {
-	case lifecycle.JoinStream, lifecycle.CommitClaim, lifecycle.CommitClaimWithoutDatabase, lifecycle.Load:
+	case lifecycle.JoinStream, lifecycle.Load:
 		e.local.ReclaimLog() // Each of these actions attaches the log.
 	default:
 	}

@@ -72,6 +72,7 @@ func (r *reconciliation) listHandlers() action.Handlers {
 		lifecycle.CopyDatabase: func(ctx context.Context) (lifecycle.Event, error) {
 			return r.claim.CopyDatabase(ctx, r.request)
 		},
+		lifecycle.JoinStream: action.ReportOutcome(func(ctx context.Context) error { return r.claim.JoinStream(ctx) }),
 		lifecycle.CommitClaim: func(ctx context.Context) (lifecycle.Event, error) {
 			return r.commitClaim(ctx, true)
 		},

@@ -6,7 +6,6 @@ import (
 	"log/slog"
 
 	"bilberry.dev/bilberry/internal/backup/restore"
-	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/format/manifest"
@@ -19,10 +18,7 @@ type Claim struct {
 	target   *Target
 	previous *catalog.Verified
 	reader   *restore.Reader
-	// owner is the ownership that the claim commits.
-	owner manifest.Ownership
-	// uncertainTimes has the ranges that the former stream holds for the manifest.
-	uncertainTimes []clock.UncertainRange
+	ownerChange
 	// WasDetached is set if the former owner stopped during a handoff, deletion or undeletion.
 	WasDetached bool
 }
@@ -79,18 +75,16 @@ func (c *Claim) CopyDatabase(ctx context.Context, request cluster.ClaimRequest) 
 	return result, c.describeError(err)
 }
 
+// JoinStream performs lifecycle.JoinStream.
+func (c *Claim) JoinStream(ctx context.Context) error { return c.target.joinStream(ctx, c.owner) }
+
 // CommitClaim returns register.ErrConflict if the manifest has changed since PrepareClaim.
 func (c *Claim) CommitClaim(ctx context.Context, hasDatabase bool) (*catalog.Verified, error) {
 	owner, next := c.owner, c.previous.Manifest.Clone()
-	if err := c.target.getLog().Attach(ctx, owner.Epoch, owner.Start, owner.ClosedTime); err != nil {
-		return nil, err
-	}
 	if !hasDatabase && next.Protection() == manifest.Protected {
 		next.MarkUnrepairable(owner.Start.Txid, owner.ClosedTime)
 	}
-	SetOwner(next, owner)
-	next.PlacedUntil = 0
-	next.AddUncertainTimes(c.uncertainTimes)
+	c.applyTo(next)
 	claimed, err := c.target.service.SwapAsOwner(ctx, c.previous, next)
 	if err == nil {
 		slog.Info("claimed a tenant",

@@ -163,8 +163,7 @@ func (h *handoff) attachTarget(ctx context.Context) error {
 func (h *handoff) commitHandoff(context.Context) (lifecycle.Event, error) {
 	h.holdsName = h.tenant.GetState().HoldsName()
 	change := &detachedChange{Detachment: h.Detachment, delegate: h.delegateHandoff, change: func(next *manifest.Manifest) error {
-		SetOwner(next, h.owner)
-		next.PlacedUntil = h.service.computePlacedUntil(h.holdTime)
+		ownerChange{owner: h.owner, placedUntil: h.service.computePlacedUntil(h.holdTime)}.applyTo(next)
 		return nil
 	}}
 	result, err := change.commit()

@@ -136,9 +136,7 @@ func (s *Service) commitHandoff(ctx context.Context, request commitHandoffReques
 		err = failure.Errorf(failure.Conflict, "the manifest of tenant %s or its target has changed since its handoff was sent", request.Tenant)
 	default:
 		next := current.Manifest.Clone()
-		SetOwner(next, request.Owner)
-		next.PlacedUntil = request.PlacedUntil
-		next.AddUncertainTimes(request.UncertainTimes)
+		ownerChange{request.Owner, request.PlacedUntil, request.UncertainTimes}.applyTo(next)
 		_, err = s.SwapAsOwner(ctx, current, next)
 	}
 	return struct{}{}, err

@@ -61,7 +61,7 @@ func (s *Service) runIncomingMove(
 			lifecycle.CopyDatabase: task.copyDatabase,
 			lifecycle.JoinStream: action.ReportOutcome(func(ctx context.Context) error {
 				target.arrival.Store(nil)
-				err := target.getLog().Attach(ctx, owner.Epoch, owner.Start, owner.ClosedTime)
+				err := target.joinStream(ctx, *owner)
 				if err == nil {
 					target.arrival.Store(&arrival{owner: *owner})
 				}

@@ -3,6 +3,8 @@ package transfer
 import (
 	"context"
 
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/control/action"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
@@ -27,4 +29,19 @@ func SetOwner(next *manifest.Manifest, owner manifest.Ownership) {
 	if next.Owner = owner; next.Standby == owner.Stream.Node {
 		next.Standby = ""
 	}
+}
+
+// ownerChange is what a claim, a move or a promotion changes in a manifest.
+type ownerChange struct {
+	owner manifest.Ownership
+	// placedUntil, if not zero, keeps rebalancing from moving the tenant on.
+	placedUntil chain.Time
+	// uncertainTimes has the ranges that the former stream holds for the manifest.
+	uncertainTimes []clock.UncertainRange
+}
+
+func (c ownerChange) applyTo(next *manifest.Manifest) {
+	SetOwner(next, c.owner)
+	next.PlacedUntil = c.placedUntil
+	next.AddUncertainTimes(c.uncertainTimes)
 }

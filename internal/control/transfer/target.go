@@ -43,6 +43,11 @@ func (s *Service) NewTarget(id chain.TenantID, files *localcopy.Copy, hydration 
 
 func (t *Target) getLog() *nodelog.TenantLog { return t.service.Log.OpenTenant(t.id) }
 
+// joinStream records the tenant in this node's stream, before its manifest names owner.
+func (t *Target) joinStream(ctx context.Context, owner manifest.Ownership) error {
+	return t.getLog().Attach(ctx, owner.Epoch, owner.Start, owner.ClosedTime)
+}
+
 // AbandonArrival ends a handoff to this node that has not been committed, and detaches the tenant.
 func (t *Target) AbandonArrival(ctx context.Context) error {
 	t.arrival.Store(nil)
