@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
-	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/server/client"
 	"bilberry.dev/bilberry/internal/tools/bench/measure"
@@ -22,7 +21,6 @@ import (
 const (
 	// bytesPerHistoryTransaction gives a database of 60 GB a history of 20 million transactions.
 	bytesPerHistoryTransaction = 3000
-	rewoundCommitCount         = 200
 	expiringForkConcurrency    = 64
 	maxScannedRowCount         = 2_000_000
 	// oltpRowBytes and oltpBodyBytes are a row's share of the file, rounded up, and the length of its body.
@@ -33,7 +31,9 @@ const (
 
 // PointOperations lists the values of Options.Operations, in the order in which they run.
 // A rewind is last, because it starts a generation and so ends the long history.
-var PointOperations = []string{"query", "scan", "fork", "fork-scan", "fork-writes", "expiring-forks", "rewind"}
+var PointOperations = []string{
+	"query", "scan", "fork", "fork-scan", "fork-writes", "expiring-forks", "reset", "rewind", "bulk-rewind",
+}
 
 // pointTrial measures the ways of getting back a past point of one tenant.
 type pointTrial struct {
@@ -51,7 +51,7 @@ func (t *trial) runPointInTime(ctx context.Context) error {
 	}
 	measurements := []func(context.Context) error{
 		p.measureQueries, p.measureScan, p.measureForks, p.measureForkScan, p.measureForkWrites,
-		p.measureExpiringForks, p.measureRewinds,
+		p.measureExpiringForks, p.measureResets, p.measureRewinds, p.measureBulkRewinds,
 	}
 	for index, name := range PointOperations {
 		if slices.Contains(t.Operations, name) {
@@ -225,21 +225,4 @@ func (p *pointTrial) measureExpiringForks(ctx context.Context) error {
 	uploadedBytes := traffic.after.BytesReceived - traffic.before.BytesReceived
 	p.result.Metrics.add("uploaded_per_expiring_fork_mb", float64(uploadedBytes)/1e6/float64(len(names)))
 	return visitForks(func(ctx context.Context, name string) error { return p.checkAndDeleteFork(ctx, name, commit) })
-}
-
-func (p *pointTrial) measureRewinds(ctx context.Context) error {
-	return p.collectSamples("rewind", func() (measure.Number, error) {
-		commits, err := p.commitHistory(ctx, p.source, 1+rewoundCommitCount)
-		if err != nil {
-			return 0, err
-		}
-		seconds, err := p.measureCold(ctx, func(node *client.Client) error {
-			_, err := node.RestoreTenant(ctx, p.source.Name, chain.AtTxid(chain.Txid(commits[0].Txid)))
-			return err
-		})
-		if err != nil {
-			return 0, err
-		}
-		return seconds, checkLastEvent(ctx, p.service.ChooseNode().Client, p.source.Name, commits[0], 0)
-	})
 }
