@@ -16,9 +16,19 @@ import (
 // callAbandonTimeout is how long a node must leave probes unanswered for Call to fail.
 const callAbandonTimeout = 5 * time.Second
 
+// Caller is the part of a Membership that sends calls.
+type Caller interface {
+	GetRecord(ctx context.Context, node string) (Record, error)
+	GetClient() *peer.Client
+	watchNode(ctx context.Context, address peer.Address, timeout time.Duration) (context.Context, func())
+}
+
+// GetClient returns the client for calls that have a timeout of their own.
+func (m *Membership) GetClient() *peer.Client { return m.client }
+
 // Call invokes method, which is safe to repeat, on node. It may take any time, but fails once node stops answering probes.
 func Call[Request, Response any](
-	ctx context.Context, membership *Membership, node string, method peer.Method[Request, Response], request Request,
+	ctx context.Context, membership Caller, node string, method peer.Method[Request, Response], request Request,
 ) (response Response, err error) {
 	record, err := membership.GetRecord(ctx, node)
 	if err != nil {
@@ -29,11 +39,11 @@ func Call[Request, Response any](
 
 // CallAddress is Call for a known address, so it needs no record from the store.
 func CallAddress[Request, Response any](
-	ctx context.Context, membership *Membership, address peer.Address, method peer.Method[Request, Response], request Request,
+	ctx context.Context, membership Caller, address peer.Address, method peer.Method[Request, Response], request Request,
 ) (Response, error) {
 	ctx, stopWatching := membership.watchNode(ctx, address, callAbandonTimeout)
 	defer stopWatching()
-	return method.Call(ctx, membership.client, address, request)
+	return method.Call(ctx, membership.GetClient(), address, request)
 }
 
 // Dial opens a replication connection to node.
@@ -46,11 +56,11 @@ func (m *Membership) Dial(ctx context.Context, node string) (net.Conn, error) {
 	if err = m.checkFormat(record); err == nil {
 		connection, err = m.client.Dial(ctx, record.Address)
 	}
-	m.updateMember(node, func(known *member) {
-		if err == nil && known.probeErr != nil {
-			known.probedAt = time.Time{} // The failed probe left no status to reuse.
+	m.updateMember(node, func(known *Member) {
+		if err == nil && known.ProbeErr != nil {
+			known.ProbedAt = time.Time{} // The failed probe left no status to reuse.
 		}
-		known.probeErr = err
+		known.ProbeErr = err
 	})
 	if err != nil {
 		return nil, err
@@ -85,7 +95,7 @@ func (f Forwarder) beginRequest(ctx context.Context, address peer.Address) (cont
 		return nil, nil, failure.Errorf(failure.Unavailable, "%w: %w", delivery.ErrNotSent, err)
 	}
 	// Probes follow the node's record, so their answers say nothing about a former address in a cached route.
-	if current := f.Membership.getMember(address.Node).record.Address; current.URL != address.URL {
+	if current := f.Membership.GetMember(address.Node).Record.Address; current.URL != address.URL {
 		return nil, nil, fmt.Errorf("%w: %w", delivery.ErrNotSent, newAddressError(current, address.URL))
 	}
 	ctx, stopWatching := f.Membership.watchNode(ctx, address, f.AbandonTimeout)
@@ -95,18 +105,18 @@ func (f Forwarder) beginRequest(ctx context.Context, address peer.Address) (cont
 // confirmAlive returns nil if node has answered within SuspectTimeout. That is shorter than a failover, so
 // a route that was cached before one never sends a request into an open connection to a powered-off machine.
 func (f Forwarder) confirmAlive(ctx context.Context, node string) error {
-	getSilence := func() time.Duration { return time.Since(f.Membership.getMember(node).answeredAt) }
+	getSilence := func() time.Duration { return time.Since(f.Membership.GetMember(node).answeredAt) }
 	if getSilence() <= f.SuspectTimeout/2 {
 		return nil
 	}
 	// The probe starts early, so that a steady flow of requests never waits for one.
-	probe := f.Membership.startSharedProbe(node)
+	probe := f.Membership.StartSharedProbe(node)
 	if getSilence() <= f.SuspectTimeout {
 		return nil
 	}
 	select {
 	case <-probe:
-	case <-time.After(max(f.SuspectTimeout-f.Membership.getUnansweredDuration(node), watchInterval)):
+	case <-time.After(max(f.SuspectTimeout-f.Membership.GetUnansweredDuration(node), WatchInterval)):
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
@@ -114,7 +124,7 @@ func (f Forwarder) confirmAlive(ctx context.Context, node string) error {
 		return nil
 	}
 	return fmt.Errorf("node %s has not answered a probe for %s", node,
-		f.Membership.getUnansweredDuration(node).Round(time.Millisecond))
+		f.Membership.GetUnansweredDuration(node).Round(time.Millisecond))
 }
 
 // NewTransport returns a transport to the public API of the node at address. It adds headers to the request itself.

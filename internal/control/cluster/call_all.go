@@ -19,32 +19,32 @@ type Replies[Response any] struct {
 
 // CallPossibleOwners invokes method on every other node. It fails unless each one that may own tenants answers.
 func CallPossibleOwners[Request, Response any](
-	ctx context.Context, router *Router, method peer.Method[Request, Response], request Request,
+	ctx context.Context, membership *Membership, method peer.Method[Request, Response], request Request,
 ) (Replies[Response], error) {
-	return callNodes(ctx, router, method, request, router.membership.mayServeTenants)
+	return callNodes(ctx, membership, method, request, membership.MayServeTenants)
 }
 
 // CallOtherNodes is CallPossibleOwners, but fails unless every node that is not removed answers.
 func CallOtherNodes[Request, Response any](
-	ctx context.Context, router *Router, method peer.Method[Request, Response], request Request,
+	ctx context.Context, membership *Membership, method peer.Method[Request, Response], request Request,
 ) (Replies[Response], error) {
-	return callNodes(ctx, router, method, request, func(context.Context, string) bool { return true })
+	return callNodes(ctx, membership, method, request, func(context.Context, string) bool { return true })
 }
 
 func callNodes[Request, Response any](
-	ctx context.Context, router *Router, method peer.Method[Request, Response], request Request,
+	ctx context.Context, membership *Membership, method peer.Method[Request, Response], request Request,
 	mustAnswer func(ctx context.Context, node string) bool,
 ) (replies Replies[Response], _ error) {
 	var mutex sync.Mutex
 	var group errgroup.Group
-	group.SetLimit(readConcurrency)
-	for _, node := range router.membership.loadRing(ctx, recordLifetime)[1:] {
+	group.SetLimit(ReadConcurrency)
+	for _, node := range membership.LoadNodes(ctx, recordLifetime)[1:] {
 		group.Go(func() error {
 			var response Response
 			isAnswered := false
-			if !router.membership.getMember(node).record.Removed {
+			if !membership.GetMember(node).Record.Removed {
 				var err error
-				response, err = Call(ctx, router.membership, node, method, request)
+				response, err = Call(ctx, membership, node, method, request)
 				if isAnswered = err == nil; !isAnswered && mustAnswer(ctx, node) {
 					return fmt.Errorf("node %s gives no answer: %w", node, err)
 				}

@@ -20,7 +20,7 @@ func TestForwarderSendsNothingToANodeThatWasPoweredOffUnnoticed(t *testing.T) {
 		fleet := newMemoryFleet()
 		owner := fleet.addNode(t, "").Self().Address
 		var requestCount atomic.Int64
-		countMethod.Handle(fleet.servers[owner.Node], func(context.Context, string) (int64, error) {
+		countMethod.Handle(fleet.Servers[owner.Node], func(context.Context, string) (int64, error) {
 			return requestCount.Add(1), nil
 		})
 		forwarder := Forwarder{Membership: fleet.addNode(t, ""), SuspectTimeout: 2 * time.Second, AbandonTimeout: 12 * time.Second}
@@ -28,15 +28,15 @@ func TestForwarderSendsNothingToANodeThatWasPoweredOffUnnoticed(t *testing.T) {
 		_, err := CallOnce(t.Context(), forwarder, owner, countMethod, "")
 		require.NoError(t, err)
 
-		fleet.isPoweredOff.Store(true)
+		fleet.IsPoweredOff.Store(true)
 		time.Sleep(10 * time.Second)
 		startTime := time.Now()
 		_, err = CallOnce(t.Context(), forwarder, owner, countMethod, "")
 		require.ErrorIs(t, err, delivery.ErrNotSent)
 		require.Equal(t, forwarder.SuspectTimeout, time.Since(startTime))
 
-		fleet.isPoweredOff.Store(false)
-		time.Sleep(watchProbeTimeout)
+		fleet.IsPoweredOff.Store(false)
+		time.Sleep(WatchProbeTimeout)
 		count, err := CallOnce(t.Context(), forwarder, owner, countMethod, "")
 		require.NoError(t, err)
 		require.EqualValues(t, 2, count)
@@ -49,15 +49,15 @@ func TestForwarderSendsNothingToTheAddressOfAReplacedProcess(t *testing.T) {
 		owner := fleet.addNode(t, "")
 		formerAddress := owner.Self().Address
 		var requestCount atomic.Int64
-		countMethod.Handle(fleet.servers[owner.nodeID], func(context.Context, string) (int64, error) {
+		countMethod.Handle(fleet.Servers[owner.nodeID], func(context.Context, string) (int64, error) {
 			return requestCount.Add(1), nil
 		})
 		forwarder := Forwarder{Membership: fleet.addNode(t, ""), SuspectTimeout: 2 * time.Second, AbandonTimeout: 12 * time.Second}
 		_, err := CallOnce(t.Context(), forwarder, formerAddress, countMethod, "")
 		require.NoError(t, err)
 
-		fleet.servers["replacement"] = fleet.servers[owner.nodeID]
-		replacement := NewMembership(fleet.store, owner.client, Record{Address: peer.Address{Node: owner.nodeID, URL: "http://replacement"}})
+		fleet.Servers["replacement"] = fleet.Servers[owner.nodeID]
+		replacement := NewMembership(fleet.Store, owner.client, Record{Address: peer.Address{Node: owner.nodeID, URL: "http://replacement"}})
 		_, err = replacement.Register(t.Context(), func(*Record) {})
 		require.NoError(t, err)
 		_, err = replacement.Probe(t.Context(), forwarder.Membership.nodeID, 0)

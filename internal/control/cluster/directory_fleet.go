@@ -2,17 +2,23 @@ package cluster
 
 import (
 	"context"
+	"sync"
 
+	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/control/peer"
 )
 
-// directoryFleet implements directory.Fleet.
-type directoryFleet struct{ membership *Membership }
+// registrar implements directory.Fleet.
+type registrar struct {
+	membership *Membership
+	// keptNodes holds each node for which RegisterIndexedTenants has started keepRegistered.
+	keptNodes sync.Map
+}
 
-func (f directoryFleet) ListNodes() (addresses []peer.Address) {
-	for _, node := range f.membership.getActiveRing()[1:] {
-		address, found := f.membership.Directory.FindAddress(node)
-		if record := f.membership.getMember(node).record; record.URL != "" || !found {
+func (r *registrar) ListNodes() (addresses []peer.Address) {
+	for _, node := range r.membership.ListActiveNodes()[1:] {
+		address, found := r.membership.Directory.FindAddress(node)
+		if record := r.membership.GetMember(node).Record; record.URL != "" || !found {
 			address = peer.Address{Node: node, URL: record.URL}
 		}
 		addresses = append(addresses, address)
@@ -21,36 +27,38 @@ func (f directoryFleet) ListNodes() (addresses []peer.Address) {
 }
 
 // ObserveMember adds the node to the ring. Only the store replaces an address, since a replaced process gossips too.
-func (f directoryFleet) ObserveMember(address peer.Address) {
+func (r *registrar) ObserveMember(address peer.Address) {
 	var knownURL string
-	f.membership.updateMember(address.Node, func(known *member) { knownURL = known.record.URL })
+	r.membership.updateMember(address.Node, func(known *Member) { knownURL = known.Record.URL })
 	if knownURL != "" && knownURL != address.URL {
 		go func() {
 			ctx, cancel := context.WithTimeout(context.Background(), recordLifetime)
 			defer cancel()
-			_, _ = f.membership.reloadRecord(ctx, address.Node) // A failed probe repeats the read.
+			_, _ = r.membership.reloadRecord(ctx, address.Node) // A failed probe repeats the read.
 		}()
 	}
 }
 
-func (f directoryFleet) GetAddress(ctx context.Context, node string) (peer.Address, error) {
-	record, err := f.membership.getContactRecord(ctx, node)
+func (r *registrar) GetAddress(ctx context.Context, node string) (peer.Address, error) {
+	record, err := r.membership.GetContactRecord(ctx, node)
 	return record.Address, err
 }
 
-func (f directoryFleet) MayServeTenants(ctx context.Context, node string) bool {
-	return f.membership.mayServeTenants(ctx, node)
+func (r *registrar) MayServeTenants(ctx context.Context, node string) bool {
+	return r.membership.MayServeTenants(ctx, node)
 }
 
-func (f directoryFleet) RegisterIndexedTenants(ctx context.Context, node string) {
-	f.membership.startRegistration(ctx, node)
-}
-
-// getContactRecord is GetRecord, but reads no record for a node whose address gossip has supplied.
+// GetContactRecord is GetRecord, but reads no record for a node whose address gossip has supplied.
 // The result then has only that address. The node's answer to a probe has its whole record.
-func (m *Membership) getContactRecord(ctx context.Context, node string) (Record, error) {
-	if address, found := m.Directory.FindAddress(node); found && m.getMember(node).readAt.IsZero() {
+func (m *Membership) GetContactRecord(ctx context.Context, node string) (Record, error) {
+	if address, found := m.Directory.FindAddress(node); found && m.GetMember(node).ReadAt.IsZero() {
 		return Record{Address: address}, nil
 	}
 	return m.GetRecord(ctx, node)
+}
+
+// IsKnownAbsent reports whether node has failed over or is removed, and has not returned.
+func (m *Membership) IsKnownAbsent(node string) bool {
+	// A node of a release without the directory cannot announce its return.
+	return m.Directory.IsAbsent(node) && m.FormatGate.Allows(formatgate.RecordFormat)
 }

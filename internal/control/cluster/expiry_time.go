@@ -14,7 +14,7 @@ import (
 // FindExpiryTime follows Join on a node that has no saved expiry time. It returns that of its neighbors,
 // or else the last time that they or this node have closed. It is zero in a new cluster.
 func (m *Membership) FindExpiryTime(ctx context.Context) (chain.Time, error) {
-	neighbors := selectNeighbors(m.getActiveRing()[1:])
+	neighbors := selectNeighbors(m.ListActiveNodes()[1:])
 	if expiryTime := m.getProbedExpiryTime(neighbors); expiryTime != 0 {
 		return expiryTime, nil
 	}
@@ -32,7 +32,7 @@ func (m *Membership) FindExpiryTime(ctx context.Context) (chain.Time, error) {
 
 func (m *Membership) getProbedExpiryTime(nodes []string) (latest chain.Time) {
 	for _, node := range nodes {
-		latest = max(latest, m.getMember(node).status.ExpiryTime)
+		latest = max(latest, m.GetMember(node).Status.ExpiryTime)
 	}
 	return latest
 }
@@ -42,7 +42,7 @@ func (m *Membership) readLastClosedTime(ctx context.Context, nodes []string) (ch
 	closedTimes := make([]chain.Time, len(nodes))
 	var group errgroup.Group
 	for nodeIndex, node := range nodes {
-		if record := m.getMember(node).record; record.StreamNumber > 0 {
+		if record := m.GetMember(node).Record; record.StreamNumber > 0 {
 			group.Go(func() error {
 				index, err := stream.ReadIndex(ctx, m.store, record.Stream())
 				if closedTimes[nodeIndex] = index.ClosedTime; failure.CodeOf(err) == failure.Unavailable {

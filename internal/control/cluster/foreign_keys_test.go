@@ -15,7 +15,7 @@ func TestForeignKeysAreNotNodes(t *testing.T) {
 		_, err := store.Put(t.Context(), key, []byte("content"), objectstore.PutOptions{})
 		require.NoError(t, err)
 	}
-	nodes, err := listNodeIDs(t.Context(), store)
+	nodes, err := ListNodeIDs(t.Context(), store)
 	require.NoError(t, err)
 	require.Equal(t, []string{"node-1"}, nodes)
 }

@@ -13,13 +13,14 @@ import (
 
 // enforceFormatFloor fails while a node runs a release before formatgate.MinPeerFormat. Otherwise it raises the
 // records that such a release could write, so that none starts again. This node must be registered.
-func (m *Membership) enforceFormatFloor(ctx context.Context) error {
-	records, err := m.readRecordsBelowFloor(ctx)
+func (u *FormatUpgrade) enforceFormatFloor(ctx context.Context) error {
+	m := u.Membership
+	records, err := u.readRecordsBelowFloor(ctx)
 	if err != nil {
 		return err
 	}
 	// No record is raised while a node runs, so that the cluster can stay on its release.
-	stopped, err := m.selectStoppedNodes(ctx, records)
+	stopped, err := u.selectStoppedNodes(ctx, records)
 	if err != nil {
 		return err
 	}
@@ -29,7 +30,7 @@ func (m *Membership) enforceFormatFloor(ctx context.Context) error {
 		}
 	}
 	// A node may have started between its probe and the write of its record.
-	if _, err := m.selectStoppedNodes(ctx, stopped); err != nil {
+	if _, err := u.selectStoppedNodes(ctx, stopped); err != nil {
 		return err
 	}
 	if slices.ContainsFunc(records, isWrittenBelowFloor) {
@@ -41,14 +42,15 @@ func (m *Membership) enforceFormatFloor(ctx context.Context) error {
 func isWrittenBelowFloor(record Record) bool { return record.MaxFormat < formatgate.MinPeerFormat }
 
 // readRecordsBelowFloor returns the other nodes' records whose last or next writer may precede formatgate.MinPeerFormat.
-func (m *Membership) readRecordsBelowFloor(ctx context.Context) ([]Record, error) {
+func (u *FormatUpgrade) readRecordsBelowFloor(ctx context.Context) ([]Record, error) {
+	m := u.Membership
 	if err := m.refreshRing(ctx, 0); err != nil {
 		return nil, err
 	}
-	nodes := m.getRing()[1:]
+	nodes := m.ListKnownNodes()[1:]
 	records := make([]Record, len(nodes))
 	var group errgroup.Group
-	group.SetLimit(readConcurrency)
+	group.SetLimit(ReadConcurrency)
 	for index, node := range nodes {
 		group.Go(func() (err error) {
 			records[index], err = m.reloadRecord(ctx, node)
@@ -65,10 +67,11 @@ func (m *Membership) readRecordsBelowFloor(ctx context.Context) ([]Record, error
 }
 
 // selectStoppedNodes returns those of records whose nodes do not answer. It fails if one runs a release below the floor.
-func (m *Membership) selectStoppedNodes(ctx context.Context, records []Record) ([]Record, error) {
+func (u *FormatUpgrade) selectStoppedNodes(ctx context.Context, records []Record) ([]Record, error) {
+	m := u.Membership
 	stopped := slices.Clone(records)
 	var group errgroup.Group
-	group.SetLimit(readConcurrency)
+	group.SetLimit(ReadConcurrency)
 	for index, record := range records {
 		group.Go(func() error {
 			status, _ := m.Probe(ctx, record.Node, 0) // The status is zero unless the node has answered.

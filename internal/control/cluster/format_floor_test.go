@@ -22,13 +22,13 @@ func TestNodeRefusesToRunBesideANodeBelowTheFloor(t *testing.T) {
 			requireStoredVersion(t, outdated, recordVersion)
 			requireStoredVersion(t, upgraded, recordVersion)
 
-			fleet.isPoweredOff.Store(true)
+			fleet.IsPoweredOff.Store(true)
 			time.Sleep(time.Minute)
 			require.NoError(t, upgrade.Check(t.Context()))
 			requireStoredVersion(t, outdated, formatgate.MinPeerFormat)
 			requireStoredVersion(t, upgraded, formatgate.MinPeerFormat)
 			require.Equal(t, outdated.nodeID, upgrade.GetAwaitedNode())
-			_, err := readRecord(t.Context(), fleet.store, aliasPrefix+upgraded.nodeID)
+			_, err := readRecord(t.Context(), fleet.Store, aliasPrefix+upgraded.nodeID)
 			require.NoError(t, err, "an earlier release must not start under a new id")
 		})
 	}
@@ -38,7 +38,7 @@ func TestNodeRefusesToRunBesideARolledBackNodeThatKeptItsMaxFormat(t *testing.T)
 	synctest.Test(t, func(t *testing.T) {
 		fleet := newMemoryFleet()
 		rolledBack := fleet.addNode(t, "")
-		rolledBack.updateMember(rolledBack.nodeID, func(self *member) { self.record.MaxFormat = 0 })
+		rolledBack.updateMember(rolledBack.nodeID, func(self *Member) { self.Record.MaxFormat = 0 })
 		upgrade := &FormatUpgrade{Membership: fleet.addNode(t, "")}
 		require.ErrorContains(t, upgrade.Check(t.Context()), "runs a release before 0.4")
 	})

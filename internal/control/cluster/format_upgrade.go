@@ -68,7 +68,7 @@ func (u *FormatUpgrade) Check(ctx context.Context) error {
 		return nil
 	}
 	if !u.isFloorEnforced.Load() && !u.isFormatKnownInUse() {
-		if err := u.Membership.enforceFormatFloor(ctx); err != nil {
+		if err := u.enforceFormatFloor(ctx); err != nil {
 			return err
 		}
 		u.isFloorEnforced.Store(true)
@@ -95,8 +95,8 @@ func (u *FormatUpgrade) Check(ctx context.Context) error {
 
 // isFormatKnownInUse reports whether a cached record shows that its node may have written the current format.
 func (u *FormatUpgrade) isFormatKnownInUse() bool {
-	return slices.ContainsFunc(u.Membership.getRing(), func(node string) bool {
-		return u.Membership.getMember(node).record.Version >= formatgate.CurrentFormat
+	return slices.ContainsFunc(u.Membership.ListKnownNodes(), func(node string) bool {
+		return u.Membership.GetMember(node).Record.Version >= formatgate.CurrentFormat
 	})
 }
 
@@ -110,14 +110,14 @@ func (u *FormatUpgrade) findOutdatedNode(ctx context.Context) (string, error) {
 	if err := u.Membership.refreshRing(ctx, 0); err != nil {
 		return "", err
 	}
-	return u.findOutdatedNodeAmong(ctx, u.Membership.getRing()[1:])
+	return u.findOutdatedNodeAmong(ctx, u.Membership.ListKnownNodes()[1:])
 }
 
 func (u *FormatUpgrade) findOutdatedNodeAmong(ctx context.Context, nodes []string) (string, error) {
 	if u.isFormatKnownInUse() {
 		return "", nil
 	}
-	for batch := range slices.Chunk(nodes, readConcurrency) {
+	for batch := range slices.Chunk(nodes, ReadConcurrency) {
 		supports := make([]formatSupport, len(batch))
 		var group errgroup.Group
 		for index, node := range batch {
@@ -144,13 +144,13 @@ func (u *FormatUpgrade) readFormatSupport(ctx context.Context, node string) (for
 	case err != nil && !failure.IsDamage(err):
 		return formatUnreadable, err
 	}
-	status, probeErr := u.Membership.Probe(ctx, node, time.Second)
+	status, ProbeErr := u.Membership.Probe(ctx, node, time.Second)
 	switch {
 	case max(stored.Version, status.Record.Version) >= formatgate.CurrentFormat:
 		return formatInUse, nil
-	case probeErr == nil && status.Record.MaxFormat >= formatgate.CurrentFormat:
+	case ProbeErr == nil && status.Record.MaxFormat >= formatgate.CurrentFormat:
 		return formatReadable, nil
-	case probeErr == nil:
+	case ProbeErr == nil:
 		return formatUnreadable, nil
 	}
 	// The stored max_format says nothing about the next process: the node may be down for a rollback,

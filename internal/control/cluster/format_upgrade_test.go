@@ -35,12 +35,12 @@ func TestFormatGateWaitsForTheLastNode(t *testing.T) {
 		require.False(t, upgraded.FormatGate.Allows(formatgate.CurrentFormat))
 		require.Equal(t, outdated.nodeID, upgrade.GetAwaitedNode())
 
-		fleet.isPoweredOff.Store(true)
+		fleet.IsPoweredOff.Store(true)
 		time.Sleep(time.Minute)
 		require.NoError(t, upgrade.Check(t.Context()))
 		require.False(t, upgraded.FormatGate.Allows(formatgate.CurrentFormat), "a stopped node may return with its release")
 
-		fleet.isPoweredOff.Store(false)
+		fleet.IsPoweredOff.Store(false)
 		registerMaxFormat(t, outdated, formatgate.CurrentFormat)
 		upgrade.Run(t.Context())
 		require.True(t, upgraded.FormatGate.Allows(formatgate.CurrentFormat))
@@ -55,7 +55,7 @@ func TestRolledBackNodeKeepsTheFormatGateClosed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fleet := newMemoryFleet()
 		rolledBack := fleet.addNode(t, "")
-		rolledBack.updateMember(rolledBack.nodeID, func(self *member) { self.record.MaxFormat = formatgate.MinPeerFormat })
+		rolledBack.updateMember(rolledBack.nodeID, func(self *Member) { self.Record.MaxFormat = formatgate.MinPeerFormat })
 		require.Equal(t, rolledBack.nodeID, checkUpgrade(t, fleet.addNode(t, "")).GetAwaitedNode())
 	})
 }
@@ -64,7 +64,7 @@ func TestStoppedNodeKeepsTheFormatGateClosedWhateverItsRecordStates(t *testing.T
 	synctest.Test(t, func(t *testing.T) {
 		fleet := newMemoryFleet()
 		stopped, upgraded := fleet.addNode(t, ""), fleet.addNode(t, "")
-		fleet.isPoweredOff.Store(true)
+		fleet.IsPoweredOff.Store(true)
 		time.Sleep(time.Minute)
 		upgrade := checkUpgrade(t, upgraded)
 		require.False(t, upgraded.FormatGate.Allows(formatgate.CurrentFormat))
@@ -81,10 +81,10 @@ func TestDrainingNodeThatMissesAProbeKeepsTheFormatGateClosed(t *testing.T) {
 		fleet := newMemoryFleet()
 		draining, err := fleet.addNode(t, "").Register(t.Context(), func(record *Record) { record.MaxFormat, record.Draining = formatgate.MinPeerFormat, true })
 		require.NoError(t, err)
-		_, err = stream.OpenEpoch(t.Context(), fleet.store, draining.Stream(), 1, nil)
+		_, err = stream.OpenEpoch(t.Context(), fleet.Store, draining.Stream(), 1, nil)
 		require.NoError(t, err)
 		upgraded := fleet.addNode(t, "")
-		fleet.isPoweredOff.Store(true)
+		fleet.IsPoweredOff.Store(true)
 		time.Sleep(time.Minute)
 		require.Equal(t, draining.Node, checkUpgrade(t, upgraded).GetAwaitedNode())
 	})
@@ -105,13 +105,13 @@ func TestNodeThatDiedBeforeItsDrainEndedKeepsTheFormatGateClosed(t *testing.T) {
 					owner = draining.Stream()
 				}
 				index := pack.Index{State: pack.StateAbandoned, Epoch: 1, Tenants: map[chain.TenantID]pack.Tenant{
-					createTenant(t, fleet, "orders", owner).Manifest.Tenant: {Attachment: pack.Attachment{Attached: state == "claimed by another node"}},
+					fleet.CreateTenant(t, "orders", owner).Manifest.Tenant: {Attachment: pack.Attachment{Attached: state == "claimed by another node"}},
 				}}
 				if state != "index lost" {
-					_, err = register.Swap(t.Context(), fleet.store, pack.IndexKey(draining.Stream()), register.Value{}, index.Encode())
+					_, err = register.Swap(t.Context(), fleet.Store, pack.IndexKey(draining.Stream()), register.Value{}, index.Encode())
 					require.NoError(t, err)
 				}
-				fleet.isPoweredOff.Store(true)
+				fleet.IsPoweredOff.Store(true)
 				time.Sleep(time.Minute)
 				checkUpgrade(t, upgraded)
 				require.Equal(t, state == "drained", upgraded.FormatGate.Allows(formatgate.CurrentFormat))
@@ -127,7 +127,7 @@ func TestDrainedAndStoppedNodeDoesNotKeepTheFormatGateClosed(t *testing.T) {
 		require.NoError(t, err)
 		upgraded := fleet.addNode(t, "")
 		require.NotEmpty(t, checkUpgrade(t, upgraded).GetAwaitedNode())
-		fleet.isPoweredOff.Store(true)
+		fleet.IsPoweredOff.Store(true)
 		time.Sleep(time.Minute)
 		checkUpgrade(t, upgraded)
 		require.True(t, upgraded.FormatGate.Allows(formatgate.CurrentFormat))

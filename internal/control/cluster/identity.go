@@ -26,7 +26,7 @@ func (m *Membership) ReadOwnRecord(ctx context.Context) (Record, error) {
 // CheckNodeIDIsFree returns ErrNodeIDInUse if another process of this store answers at the address in stored,
 // a result of ReadOwnRecord. A process of another store is the original of a node that runs on a copy.
 func (m *Membership) CheckNodeIDIsFree(ctx context.Context, stored Record) error {
-	probeCtx, cancel := context.WithTimeout(ctx, probeTimeout)
+	probeCtx, cancel := context.WithTimeout(ctx, ProbeTimeout)
 	defer cancel()
 	if stored.URL == "" || !m.client.IsOtherProcessAt(probeCtx, stored.Address) {
 		return nil
@@ -61,7 +61,7 @@ func (m *Membership) WatchAddresses(ctx context.Context, nodes []string) (checkA
 			return m.checkOwnRecord(stored)
 		}
 		if stored.URL != urls[node] {
-			m.storeRecord(stored)
+			m.CacheRecord(stored)
 			return newAddressError(stored.Address, urls[node])
 		}
 		for _, connection := range listConnections[node]() {
@@ -100,17 +100,17 @@ type Reachability struct {
 
 // GetReachability returns the Reachability of the other nodes, without I/O.
 func (m *Membership) GetReachability() (result Reachability) {
-	for _, node := range m.getRing()[1:] {
-		switch known := m.getMember(node); {
-		case errors.Is(known.probeErr, peer.ErrOtherStore):
+	for _, node := range m.ListKnownNodes()[1:] {
+		switch known := m.GetMember(node); {
+		case errors.Is(known.ProbeErr, peer.ErrOtherStore):
 			result.OtherStoreNodes = append(result.OtherStoreNodes, node)
-			if !errors.Is(known.probeErr, peer.ErrUnrelatedStore) {
+			if !errors.Is(known.ProbeErr, peer.ErrUnrelatedStore) {
 				result.ClonedStoreNodes = append(result.ClonedStoreNodes, node)
 			}
-			if errors.Is(known.probeErr, peer.ErrOtherStoreInUse) {
+			if errors.Is(known.ProbeErr, peer.ErrOtherStoreInUse) {
 				result.JoinedElsewhereNodes = append(result.JoinedElsewhereNodes, node)
 			}
-		case known.probeErr == nil && !known.probedAt.IsZero():
+		case known.ProbeErr == nil && !known.ProbedAt.IsZero():
 			result.AnsweredNodes = append(result.AnsweredNodes, node)
 		}
 	}

@@ -21,7 +21,7 @@ func (f *memoryFleet) sendWithoutLocation(node, path, body string) int {
 	request.Header.Set("Bilberry-Target-Node", node)
 	request.Header.Set(peer.SecretHeader, "secret")
 	recorder := httptest.NewRecorder()
-	f.servers[node].ServeHTTP(recorder, request)
+	f.Servers[node].ServeHTTP(recorder, request)
 	return recorder.Code
 }
 
@@ -42,7 +42,7 @@ func TestMessagesOfAReplacedProcessAreRejected(t *testing.T) {
 	require.NoError(t, checkPeerAddress(replaced.nodeID))
 
 	address := peer.Address{Node: replaced.nodeID, URL: "http://replacement"}
-	_, err := NewMembership(fleet.store, replaced.client, Record{Address: address}).Register(t.Context(), func(*Record) {})
+	_, err := NewMembership(fleet.Store, replaced.client, Record{Address: address}).Register(t.Context(), func(*Record) {})
 	require.NoError(t, err)
 	require.ErrorContains(t, checkOwnAddress(replaced.nodeID), address.URL)
 	require.ErrorContains(t, checkPeerAddress(replaced.nodeID), address.URL)
@@ -64,8 +64,8 @@ func TestProcessDetectsItsReplacementAtTheSameAddress(t *testing.T) {
 	checkAddress := replaced.WatchAddresses(t.Context(), []string{replaced.nodeID})
 	require.NoError(t, checkAddress(replaced.nodeID))
 
-	client := peer.NewClient(t.Context(), peer.NewLocation(fleet.store), peer.ClientOptions{})
-	replacement := NewMembership(fleet.store, client, Record{Address: replaced.Self().Address})
+	client := peer.NewClient(t.Context(), peer.NewLocation(fleet.Store), peer.ClientOptions{})
+	replacement := NewMembership(fleet.Store, client, Record{Address: replaced.Self().Address})
 	_, err = replacement.Register(t.Context(), func(*Record) {})
 	require.NoError(t, err)
 	require.ErrorIs(t, checkAddress(replaced.nodeID), ErrNodeIDInUse)

@@ -28,15 +28,15 @@ type readRun struct {
 
 func (c memberConnection) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
-	if previous := c.membership.getMember(c.address.Node).lastReads.connection; count > 0 && previous != c.Conn {
+	if previous := c.membership.GetMember(c.address.Node).lastReads.connection; count > 0 && previous != c.Conn {
 		if err := c.membership.checkSuccession(c.address, peer.GetLineage(previous), peer.GetLineage(c.Conn)); err != nil {
 			return 0, err
 		}
 	}
-	c.membership.updateMember(c.address.Node, func(known *member) {
+	c.membership.updateMember(c.address.Node, func(known *Member) {
 		switch {
-		case known.record.URL != c.address.URL:
-			count, err = 0, newAddressError(known.record.Address, c.address.URL)
+		case known.Record.URL != c.address.URL:
+			count, err = 0, newAddressError(known.Record.Address, c.address.URL)
 		case count == 0:
 		case known.lastReads.connection == c.Conn:
 			known.lastReads.readCount++
@@ -52,7 +52,7 @@ func (c memberConnection) Read(buffer []byte) (int, error) {
 func (m *Membership) watchConnections(node string) (listConnections func() []net.Conn) {
 	var first *readRun
 	var initialCount uint64
-	m.updateMember(node, func(known *member) { first, initialCount = known.lastReads, known.lastReads.readCount })
+	m.updateMember(node, func(known *Member) { first, initialCount = known.lastReads, known.lastReads.readCount })
 	return func() (connections []net.Conn) {
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
@@ -88,7 +88,7 @@ func (m *Membership) checkSuccession(address peer.Address, previous, lineage pee
 	if len(previous) == 0 || len(lineage) == 0 || lineage.Continues(previous[0]) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), watchInterval)
+	ctx, cancel := context.WithTimeout(context.Background(), WatchInterval)
 	defer cancel()
 	stored, err := readRecord(ctx, m.store, address.Node)
 	if err == nil {
@@ -97,7 +97,7 @@ func (m *Membership) checkSuccession(address peer.Address, previous, lineage pee
 	// A process that has never had the store is missing from its successor's lineage, but they share the earlier ones.
 	isSibling := slices.ContainsFunc(lineage, previous.Continues)
 	// The cached record covers a store that is slow, or has failed since the registration.
-	if !previous.Continues(lineage[0]) && (isSibling || checkProcess(m.getMember(address.Node).record, lineage) == nil) {
+	if !previous.Continues(lineage[0]) && (isSibling || checkProcess(m.GetMember(address.Node).Record, lineage) == nil) {
 		return nil
 	}
 	return newProcessError(address, lineage[0], previous[0])

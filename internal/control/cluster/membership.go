@@ -23,12 +23,14 @@ import (
 )
 
 const (
-	listingLifetime = 30 * time.Second
+	// ListingLifetime is how long a listing of the nodes serves placement and discovery.
+	ListingLifetime = 30 * time.Second
 	// recordLifetime limits how often the record of an unreachable node is read again.
 	recordLifetime = 10 * time.Second
-	// refreshTimeout bounds a store read whose cached result can be used instead.
-	refreshTimeout  = time.Second
-	readConcurrency = 32
+	// RefreshTimeout bounds a store read whose cached result can be used instead.
+	RefreshTimeout = time.Second
+	// ReadConcurrency bounds the requests of an operation that concerns every node.
+	ReadConcurrency = 32
 )
 
 // Membership is this node's view of the fleet. It reads the store only on demand.
@@ -45,15 +47,12 @@ type Membership struct {
 	client    *peer.Client
 	nodeID    string
 	processID string
+	registrar *registrar
 
-	placementCursor, targetCursor atomic.Uint64
-	refreshing                    atomic.Bool
-	registerMutex                 contextutil.Mutex
-	isRegistered                  bool // guarded by registerMutex
-	watchProbes                   singleflight.Group
-	claimers                      claimerTable
-	// keptNodes holds each node for which startRegistration has started keepRegistered.
-	keptNodes sync.Map
+	refreshing    atomic.Bool
+	registerMutex contextutil.Mutex
+	isRegistered  bool // guarded by registerMutex
+	watchProbes   singleflight.Group
 	// hasEndedRemoval is set from a registration that replaces a removed record until the next Join.
 	hasEndedRemoval atomic.Bool
 	// statusFunc is the argument of HandleProbes.
@@ -62,51 +61,52 @@ type Membership struct {
 	lastProbedAt atomic.Pointer[time.Time]
 
 	mutex    sync.Mutex
-	members  map[string]*member
+	members  map[string]*Member
 	ring     []string // this node first, then the others in cyclic hash order; replaced on change
 	listedAt time.Time
 }
 
-type member struct {
-	record Record // zero until read
-	readAt time.Time
-	// status and probeErr are the result of the probe that ended at probedAt.
-	status   Status
-	probeErr error
-	probedAt time.Time
+// Member is what this node knows of a node.
+type Member struct {
+	Record Record // zero until read
+	ReadAt time.Time
+	// Status and ProbeErr are the result of the probe that ended at ProbedAt.
+	Status   Status
+	ProbeErr error
+	ProbedAt time.Time
 	// answeredAt is when the node last answered or sent a probe.
 	answeredAt time.Time
-	// unansweredSince is the start of the first probe after the node's last answer, or zero.
-	unansweredSince time.Time
-	lastReady       readyState
+	// UnansweredSince is the start of the first probe after the node's last answer, or zero.
+	UnansweredSince time.Time
+	LastReady       ReadyState
 	lastReads       *readRun
 }
 
-// readyState is what the last probe that found a node ready has shown. It outlasts the node's process.
-type readyState struct {
-	time     time.Time
-	replicas []string
+// ReadyState is what the last probe that found a node ready has shown. It outlasts the node's process.
+type ReadyState struct {
+	Time     time.Time
+	Replicas []string
 }
 
 // NewMembership returns the Membership of the node that self describes.
 func NewMembership(store objectstore.Store, client *peer.Client, self Record) *Membership {
 	membership := &Membership{
-		FormatGate: new(formatgate.Gate), store: store, client: client, nodeID: self.Node, members: map[string]*member{},
+		FormatGate: new(formatgate.Gate), store: store, client: client, nodeID: self.Node, members: map[string]*Member{},
 		processID: rand.Text(),
 	}
 	if client != nil {
 		membership.processID = client.GetProcessID()
 	}
 	self.MaxFormat = formatgate.CurrentFormat
-	membership.claimers.byNode = map[string]*failedNode{}
-	membership.Directory = directory.New(self.Address, self.FailureDomain, client, directoryFleet{membership})
-	membership.storeRecord(self)
+	membership.registrar = &registrar{membership: membership}
+	membership.Directory = directory.New(self.Address, self.FailureDomain, client, membership.registrar)
+	membership.CacheRecord(self)
 	membership.lastProbedAt.Store(new(time.Now()))
 	return membership
 }
 
 // Self returns this node's record.
-func (m *Membership) Self() Record { return m.getMember(m.nodeID).record }
+func (m *Membership) Self() Record { return m.GetMember(m.nodeID).Record }
 
 // Register applies change to this node's record and stores it. After its first success, it
 // returns ErrNodeIDInUse instead of replacing the record of another process.
@@ -127,40 +127,42 @@ func (m *Membership) Register(ctx context.Context, change func(*Record)) (Record
 	})
 	if err == nil {
 		m.isRegistered = true
-		m.storeRecord(record)
+		m.CacheRecord(record)
 	}
 	return record, err
 }
 
-func (m *Membership) getMember(node string) member {
+// GetMember returns what is known of node, without I/O.
+func (m *Membership) GetMember(node string) Member {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if known := m.members[node]; known != nil {
 		return *known
 	}
-	return member{}
+	return Member{}
 }
 
-func (m *Membership) getRing() []string {
+// ListKnownNodes returns the ring: this node, and then the others that it has heard of, removed ones too.
+func (m *Membership) ListKnownNodes() []string {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.ring
 }
 
-// getActiveRing returns the ring without the other nodes that are known to be removed. Those accumulate for ever.
-func (m *Membership) getActiveRing() []string {
+// ListActiveNodes returns the ring without the other nodes that are known to be removed. Those accumulate for ever.
+func (m *Membership) ListActiveNodes() []string {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return slices.DeleteFunc(slices.Clone(m.ring), func(node string) bool {
-		return node != m.nodeID && m.members[node].record.Removed
+		return node != m.nodeID && m.members[node].Record.Removed
 	})
 }
 
-func (m *Membership) updateMember(node string, update func(*member)) {
+func (m *Membership) updateMember(node string, update func(*Member)) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.members[node] == nil {
-		m.members[node] = &member{lastReads: new(readRun)}
+		m.members[node] = &Member{lastReads: new(readRun)}
 		origin := xxh3.HashString(m.nodeID)
 		index, _ := slices.BinarySearchFunc(m.ring, node, func(a, b string) int {
 			return cmp.Compare(xxh3.HashString(a)-origin, xxh3.HashString(b)-origin)
@@ -170,8 +172,9 @@ func (m *Membership) updateMember(node string, update func(*member)) {
 	update(m.members[node])
 }
 
-func (m *Membership) storeRecord(record Record) {
-	m.updateMember(record.Node, func(known *member) { known.record, known.readAt = record, time.Now() })
+// CacheRecord replaces the known record of its node.
+func (m *Membership) CacheRecord(record Record) {
+	m.updateMember(record.Node, func(known *Member) { known.Record, known.ReadAt = record, time.Now() })
 }
 
 // refreshRing lists the nodes unless a listing started within maxAge.
@@ -185,15 +188,15 @@ func (m *Membership) refreshRing(ctx context.Context, maxAge time.Duration) erro
 	if fresh {
 		return nil
 	}
-	nodes, err := listNodeIDs(ctx, m.store)
+	nodes, err := ListNodeIDs(ctx, m.store)
 	for _, node := range nodes {
-		m.updateMember(node, func(*member) {})
+		m.updateMember(node, func(*Member) {})
 	}
 	return err
 }
 
-// loadRing returns the ring, refreshed if it is old and the store answers promptly. A slow listing serves later calls.
-func (m *Membership) loadRing(ctx context.Context, maxAge time.Duration) []string {
+// LoadNodes returns the ring, refreshed if it is old and the store answers promptly. A slow listing serves later calls.
+func (m *Membership) LoadNodes(ctx context.Context, maxAge time.Duration) []string {
 	refreshed := make(chan struct{})
 	go func() {
 		defer close(refreshed)
@@ -201,54 +204,54 @@ func (m *Membership) loadRing(ctx context.Context, maxAge time.Duration) []strin
 	}()
 	select {
 	case <-refreshed:
-	case <-time.After(refreshTimeout):
+	case <-time.After(RefreshTimeout):
 	case <-ctx.Done():
 	}
-	return m.getRing()
+	return m.ListKnownNodes()
 }
 
 // GetRecord returns the record of node. It is read again while the node is
 // unreachable, in case its address has changed.
 func (m *Membership) GetRecord(ctx context.Context, node string) (Record, error) {
-	known := m.getMember(node)
-	if known.readAt.IsZero() {
+	known := m.GetMember(node)
+	if known.ReadAt.IsZero() {
 		return m.reloadRecord(ctx, node)
 	}
-	mayBeOutdated := known.probeErr != nil || known.record.Removed
-	if mayBeOutdated && node != m.nodeID && time.Since(known.readAt) > recordLifetime {
-		m.storeRecord(known.record)
+	mayBeOutdated := known.ProbeErr != nil || known.Record.Removed
+	if mayBeOutdated && node != m.nodeID && time.Since(known.ReadAt) > recordLifetime {
+		m.CacheRecord(known.Record)
 		go func() { _, _ = m.reloadRecord(context.WithoutCancel(ctx), node) }()
 	}
-	return known.record, nil
+	return known.Record, nil
 }
 
 func (m *Membership) reloadRecord(ctx context.Context, node string) (Record, error) {
 	record, err := readRecord(ctx, m.store, node)
 	if err == nil {
-		m.storeRecord(record)
+		m.CacheRecord(record)
 	}
 	return record, err
 }
 
 // FindNode returns the current record of node, an id that a user supplied.
 func (m *Membership) FindNode(ctx context.Context, node string) (Record, error) {
-	if !slices.Contains(m.getRing(), node) {
+	if !slices.Contains(m.ListKnownNodes(), node) {
 		if err := m.refreshRing(ctx, 0); err != nil {
 			return Record{}, err
 		}
 	}
-	if !slices.Contains(m.getRing(), node) {
+	if !slices.Contains(m.ListKnownNodes(), node) {
 		return Record{}, failure.Errorf(failure.NotFound, "node %q is not registered", node)
 	}
-	return readOrRebuildRecord(ctx, m.store, node)
+	return ReadOrRebuildRecord(ctx, m.store, node)
 }
 
 // ListRecords returns every registered node that is not removed, in id order.
 func (m *Membership) ListRecords(ctx context.Context) ([]Record, error) {
-	nodes := slices.Sorted(slices.Values(m.loadRing(ctx, time.Second)))
+	nodes := slices.Sorted(slices.Values(m.LoadNodes(ctx, time.Second)))
 	records := make([]Record, len(nodes))
 	var group errgroup.Group
-	group.SetLimit(readConcurrency)
+	group.SetLimit(ReadConcurrency)
 	for index, node := range nodes {
 		group.Go(func() (err error) {
 			records[index], err = m.GetRecord(ctx, node)

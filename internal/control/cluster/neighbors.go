@@ -31,17 +31,17 @@ func (m *Membership) Join(ctx context.Context) error {
 		// Every node has heard of the removal, and only the neighbors are probed below.
 		go m.announceRecordChange(ctx, m.nodeID)
 	}
-	others := m.getActiveRing()[1:]
+	others := m.ListActiveNodes()[1:]
 	// Another node takes the position of one that turns out to be removed.
 	for previousCount := -1; len(others) != previousCount && ctx.Err() == nil; {
 		m.loadRecords(ctx, selectNeighbors(others))
-		previousCount, others = len(others), m.getActiveRing()[1:]
+		previousCount, others = len(others), m.ListActiveNodes()[1:]
 	}
 	if m.probeNodes(ctx, selectNeighbors(others)); len(others) <= 2*neighborCount {
 		return nil
 	}
 	lastIndex := len(others) - neighborCount
-	for nodes := range slices.Chunk(others[neighborCount:min(lastIndex, maxCandidateCount)], neighborCount) {
+	for nodes := range slices.Chunk(others[neighborCount:min(lastIndex, MaxCandidateCount)], neighborCount) {
 		if m.Self().FailureDomain == "" || m.rankCandidates()[1].rank == rankNewDomain {
 			break
 		}
@@ -79,7 +79,7 @@ func (m *Membership) probeNodes(ctx context.Context, nodes []string) {
 func (m *Membership) SampleClocks(ctx context.Context) {
 	for range task.Repeat(ctx, "clock sampling", clockSampleInterval) {
 		answeredCount := 0
-		for _, node := range m.getActiveRing()[1:] {
+		for _, node := range m.ListActiveNodes()[1:] {
 			if _, err := m.Probe(ctx, node, clockSampleInterval/2); err == nil {
 				answeredCount++
 			}
@@ -96,8 +96,8 @@ func (m *Membership) discoverNodes(ctx context.Context) {
 	if err := m.Join(ctx); err != nil && ctx.Err() == nil {
 		slog.Warn("node discovery failed", "error", err)
 	}
-	if len(m.getActiveRing()) > 1 {
-		contextutil.Sleep(ctx, listingLifetime)
+	if len(m.ListActiveNodes()) > 1 {
+		contextutil.Sleep(ctx, ListingLifetime)
 	}
-	contextutil.Sleep(ctx, refreshTimeout)
+	contextutil.Sleep(ctx, RefreshTimeout)
 }

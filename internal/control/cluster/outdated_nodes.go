@@ -78,8 +78,8 @@ func (m *Membership) raiseRecord(ctx context.Context, address peer.Address, form
 
 // ListOutdatedNodes returns the running nodes that cannot read a format that this node writes, without I/O.
 func (m *Membership) ListOutdatedNodes() (nodes []string) {
-	for _, node := range m.getRing()[1:] {
-		if known := m.getMember(node); time.Since(known.answeredAt) < outdatedNodeLifetime && m.checkFormat(known.record) != nil {
+	for _, node := range m.ListKnownNodes()[1:] {
+		if known := m.GetMember(node); time.Since(known.answeredAt) < outdatedNodeLifetime && m.checkFormat(known.Record) != nil {
 			nodes = append(nodes, node)
 		}
 	}

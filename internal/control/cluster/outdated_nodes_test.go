@@ -20,19 +20,19 @@ func checkAliasProbe(t *testing.T, maxFormat int) {
 	synctest.Test(t, func(t *testing.T) {
 		fleet := newMemoryFleet()
 		upgraded := fleet.addNode(t, "")
-		upgraded.HandleAliasProbes(fleet.servers[upgraded.nodeID])
+		upgraded.HandleAliasProbes(fleet.Servers[upgraded.nodeID])
 		(&FormatUpgrade{Membership: upgraded}).Run(t.Context())
-		alias, err := readRecord(t.Context(), fleet.store, aliasPrefix+upgraded.nodeID)
+		alias, err := readRecord(t.Context(), fleet.Store, aliasPrefix+upgraded.nodeID)
 		require.NoError(t, err)
 		require.Equal(t, recordVersion, alias.Version, "every release reads it")
 		require.NotRegexp(t, "^[_-]", alias.Node, "a release of format 3 or 4 lists it")
 		retained := alias
 		retained.Node = "_" + upgraded.nodeID
-		_, err = writeRecord(t.Context(), fleet.store, retained, nil)
+		_, err = writeRecord(t.Context(), fleet.Store, retained, nil)
 		require.NoError(t, err)
 
 		outdated := fleet.addNode(t, "")
-		require.Equal(t, []string{outdated.nodeID, upgraded.nodeID}, outdated.getRing(), "this release lists no alias")
+		require.Equal(t, []string{outdated.nodeID, upgraded.nodeID}, outdated.ListKnownNodes(), "this release lists no alias")
 		registerMaxFormat(t, outdated, maxFormat)
 		_, err = outdated.Probe(t.Context(), alias.Node, 0)
 		require.ErrorContains(t, err, "upgrade node "+outdated.nodeID)

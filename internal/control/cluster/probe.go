@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -15,11 +16,14 @@ import (
 )
 
 const (
-	probeTimeout = time.Second
-	// watchInterval is how long a call waits before its node is probed, and the time between those probes.
-	watchInterval = 250 * time.Millisecond
-	// watchProbeTimeout is longer than probeTimeout, because a slow node may still complete the calls that wait for it.
-	watchProbeTimeout = 3 * time.Second
+	// ProbeTimeout bounds an ordinary probe.
+	ProbeTimeout = time.Second
+	// WatchInterval is how long a call waits before its node is probed, and the time between those probes.
+	WatchInterval = 250 * time.Millisecond
+	// WatchProbeTimeout is longer than ProbeTimeout, because a slow node may still complete the calls that wait for it.
+	WatchProbeTimeout = 3 * time.Second
+	// failedProbeLifetime is how long ProbeSample skips an unreachable node.
+	failedProbeLifetime = 5 * time.Second
 )
 
 // Status is a node's answer to a probe, the one test of whether a node is alive.
@@ -62,7 +66,6 @@ const probeMethod peer.Method[Record, Status] = "probe"
 func (m *Membership) HandleProbes(server *peer.Server, getStatus func() Status) {
 	m.statusFunc.Store(&getStatus)
 	reloadRecordMethod.Handle(server, m.reloadRecord)
-	listClaimersMethod.Handle(server, m.claimers.listClaimers)
 	probeCallerMethod.Handle(server, m.probeCaller)
 	probeMethod.Handle(server, func(ctx context.Context, caller Record) (Status, error) {
 		status := getStatus()
@@ -74,8 +77,8 @@ func (m *Membership) HandleProbes(server *peer.Server, getStatus func() Status) 
 	})
 }
 
-// getOwnStatus returns what this node answers to probes, without its Record.
-func (m *Membership) getOwnStatus() Status {
+// GetOwnStatus returns what this node answers to probes, without its Record.
+func (m *Membership) GetOwnStatus() Status {
 	if getStatus := m.statusFunc.Load(); getStatus != nil {
 		return (*getStatus)()
 	}
@@ -86,9 +89,9 @@ func (m *Membership) getOwnStatus() Status {
 // store, since the sender may be a replaced process. isProved is false while this node
 // is starting, and so admits its former peers without proof that they use its store.
 func (m *Membership) learnRecord(ctx context.Context, caller Record, isProved bool) error {
-	known := m.getMember(caller.Node).record
+	known := m.GetMember(caller.Node).Record
 	if known.URL != caller.URL && known.URL != "" {
-		ctx, cancel := context.WithTimeout(ctx, probeTimeout/2)
+		ctx, cancel := context.WithTimeout(ctx, ProbeTimeout/2)
 		defer cancel()
 		// Without the store the address is taken on trust: a handshake precedes every call to it.
 		if stored, err := readRecord(ctx, m.store, caller.Node); err == nil && stored.URL != caller.URL {
@@ -100,11 +103,11 @@ func (m *Membership) learnRecord(ctx context.Context, caller Record, isProved bo
 		if known.Removed && isProved {
 			go m.revokeRemoval(known)
 		}
-		m.updateMember(caller.Node, func(known *member) {
-			known.record, known.status.Record = caller, caller
-			known.readAt, known.answeredAt, known.unansweredSince = time.Now(), time.Now(), time.Time{}
-			if known.probeErr != nil && (isProved || !errors.Is(known.probeErr, peer.ErrOtherStore)) {
-				known.probeErr, known.probedAt = nil, time.Time{}
+		m.updateMember(caller.Node, func(known *Member) {
+			known.Record, known.Status.Record = caller, caller
+			known.ReadAt, known.answeredAt, known.UnansweredSince = time.Now(), time.Now(), time.Time{}
+			if known.ProbeErr != nil && (isProved || !errors.Is(known.ProbeErr, peer.ErrOtherStore)) {
+				known.ProbeErr, known.ProbedAt = nil, time.Time{}
 			}
 		})
 	}
@@ -113,23 +116,24 @@ func (m *Membership) learnRecord(ctx context.Context, caller Record, isProved bo
 
 // Probe returns the status of node, from a probe that ended at most maxAge ago.
 func (m *Membership) Probe(ctx context.Context, node string, maxAge time.Duration) (Status, error) {
-	if known := m.getMember(node); time.Since(known.probedAt) < maxAge {
-		return known.status, known.probeErr
+	if known := m.GetMember(node); time.Since(known.ProbedAt) < maxAge {
+		return known.Status, known.ProbeErr
 	}
-	return m.sendProbe(ctx, node, probeTimeout)
+	return m.SendProbe(ctx, node, ProbeTimeout)
 }
 
-func (m *Membership) sendProbe(ctx context.Context, node string, timeout time.Duration) (Status, error) {
-	record, err := m.getContactRecord(ctx, node)
+// SendProbe is Probe without a cached result.
+func (m *Membership) SendProbe(ctx context.Context, node string, timeout time.Duration) (Status, error) {
+	record, err := m.GetContactRecord(ctx, node)
 	if err != nil {
 		return Status{}, err
 	}
 	probeCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	sentAt := time.Now()
-	m.updateMember(node, func(known *member) {
-		if known.unansweredSince.IsZero() {
-			known.unansweredSince = sentAt
+	m.updateMember(node, func(known *Member) {
+		if known.UnansweredSince.IsZero() {
+			known.UnansweredSince = sentAt
 		}
 	})
 	status, err := probeMethod.Call(probeCtx, m.client, record.Address, m.Self())
@@ -139,18 +143,18 @@ func (m *Membership) sendProbe(ctx context.Context, node string, timeout time.Du
 	}
 	hasAnswered := err == nil // An outdated node gets no tenant and no log, but the requests for those that it has.
 	if err == nil && node != m.nodeID {
-		if m.storeRecord(status.Record); record.Removed {
+		if m.CacheRecord(status.Record); record.Removed {
 			go m.revokeRemoval(record)
 		}
 		err = m.checkFormat(status.Record)
 	}
-	m.updateMember(node, func(known *member) {
-		known.status, known.probeErr, known.probedAt = status, err, receivedAt
+	m.updateMember(node, func(known *Member) {
+		known.Status, known.ProbeErr, known.ProbedAt = status, err, receivedAt
 		if hasAnswered {
-			known.answeredAt, known.unansweredSince = receivedAt, time.Time{}
+			known.answeredAt, known.UnansweredSince = receivedAt, time.Time{}
 		}
 		if err == nil && status.Ready {
-			known.lastReady = readyState{receivedAt, status.Replicas}
+			known.LastReady = ReadyState{receivedAt, status.Replicas}
 		}
 	})
 	if err == nil && node != m.nodeID {
@@ -161,9 +165,9 @@ func (m *Membership) sendProbe(ctx context.Context, node string, timeout time.Du
 	return status, err
 }
 
-// getUnansweredDuration returns for how long node has left probes unanswered.
-func (m *Membership) getUnansweredDuration(node string) time.Duration {
-	if since := m.getMember(node).unansweredSince; !since.IsZero() {
+// GetUnansweredDuration returns for how long node has left probes unanswered.
+func (m *Membership) GetUnansweredDuration(node string) time.Duration {
+	if since := m.GetMember(node).UnansweredSince; !since.IsZero() {
 		return time.Since(since)
 	}
 	return 0
@@ -172,21 +176,21 @@ func (m *Membership) getUnansweredDuration(node string) time.Duration {
 // watchNode returns a context that ends once the process at address has answered no probe for timeout,
 // or reports that it has failed.
 // A call may take any time, and the kernel of a paused node still accepts its bytes, so no fixed
-// timeout can replace this. A call that ends within watchInterval causes no probe.
+// timeout can replace this. A call that ends within WatchInterval causes no probe.
 func (m *Membership) watchNode(ctx context.Context, address peer.Address, timeout time.Duration) (context.Context, func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	timer := time.AfterFunc(watchInterval, func() {
-		for startTime := time.Now(); ctx.Err() == nil; contextutil.Sleep(ctx, watchInterval) {
-			known := m.getMember(address.Node)
+	timer := time.AfterFunc(WatchInterval, func() {
+		for startTime := time.Now(); ctx.Err() == nil; contextutil.Sleep(ctx, WatchInterval) {
+			known := m.GetMember(address.Node)
 			// After a change of address, the answers are those of another process.
-			isReplaced := known.record.URL != "" && known.record.URL != address.URL
+			isReplaced := known.Record.URL != "" && known.Record.URL != address.URL
 			switch isOverdue := time.Since(startTime) > timeout; {
-			case isOverdue && (isReplaced || m.getUnansweredDuration(address.Node) > timeout):
+			case isOverdue && (isReplaced || m.GetUnansweredDuration(address.Node) > timeout):
 				cancel(failure.Errorf(failure.Unavailable, "node %s has not answered a probe for %s", address.Node, timeout))
-			case isOverdue && known.status.Failed && known.probedAt.After(startTime):
+			case isOverdue && known.Status.Failed && known.ProbedAt.After(startTime):
 				cancel(failure.Errorf(failure.Unavailable, "node %s has stopped serving because of a fault of its machine", address.Node))
-			case time.Since(known.probedAt) >= watchInterval:
-				m.startSharedProbe(address.Node)
+			case time.Since(known.ProbedAt) >= WatchInterval:
+				m.StartSharedProbe(address.Node)
 			}
 		}
 	})
@@ -196,12 +200,28 @@ func (m *Membership) watchNode(ctx context.Context, address peer.Address, timeou
 	}
 }
 
-// startSharedProbe starts a probe of node, unless one is running for another call. The channel receives its result.
-func (m *Membership) startSharedProbe(node string) <-chan singleflight.Result {
+// StartSharedProbe starts a probe of node, unless one is running for another call. The channel receives its result.
+func (m *Membership) StartSharedProbe(node string) <-chan singleflight.Result {
 	return m.watchProbes.DoChan(node, func() (any, error) {
 		// The context of a call would show this probe's connections to its httptrace hooks.
-		ctx, cancel := context.WithTimeout(context.Background(), 2*watchProbeTimeout)
+		ctx, cancel := context.WithTimeout(context.Background(), 2*WatchProbeTimeout)
 		defer cancel()
-		return m.sendProbe(ctx, node, watchProbeTimeout)
+		return m.SendProbe(ctx, node, WatchProbeTimeout)
 	})
 }
+
+// ProbeSample returns the zero Status for each unreachable node.
+func (m *Membership) ProbeSample(ctx context.Context, nodes []string) []Status {
+	statuses := make([]Status, len(nodes))
+	var group sync.WaitGroup
+	for index, node := range nodes {
+		if known := m.GetMember(node); known.ProbeErr == nil || time.Since(known.ProbedAt) > failedProbeLifetime {
+			group.Go(func() { statuses[index], _ = m.Probe(ctx, node, 0) })
+		}
+	}
+	group.Wait()
+	return statuses
+}
+
+// GetLastProbedTime returns when another node last probed this one.
+func (m *Membership) GetLastProbedTime() time.Time { return *m.lastProbedAt.Load() }

@@ -1,6 +1,5 @@
-// Package cluster finds nodes and tenants' owners, places tenants, and moves
-// the tenants of a failed node to the others. It has no leader: every decision
-// is a compare-and-swap in the store.
+// Package cluster is a node's view of the other nodes: their records, their answers to probes, and calls to them.
+// It has no leader: every decision is a compare-and-swap in the store.
 package cluster
 
 import (
@@ -150,8 +149,8 @@ func splitFields(object any) (fields map[string]json.RawMessage, err error) {
 	return fields, err
 }
 
-// readOrRebuildRecord is readRecord, but describes a node whose record is lost by its streams, without a URL.
-func readOrRebuildRecord(ctx context.Context, store objectstore.Store, node string) (Record, error) {
+// ReadOrRebuildRecord is readRecord, but describes a node whose record is lost by its streams, without a URL.
+func ReadOrRebuildRecord(ctx context.Context, store objectstore.Store, node string) (Record, error) {
 	record, readErr := readRecord(ctx, store, node)
 	if !failure.IsDamage(readErr) && failure.CodeOf(readErr) != failure.NotFound {
 		return record, readErr
@@ -189,7 +188,8 @@ func findNewestStream(ctx context.Context, store objectstore.Store, node string)
 	return newest.Number, nil
 }
 
-func listNodeIDs(ctx context.Context, store objectstore.Store) (nodes []string, err error) {
+// ListNodeIDs returns the ids of the nodes that a listing of store finds, removed ones too.
+func ListNodeIDs(ctx context.Context, store objectstore.Store) (nodes []string, err error) {
 	for object, err := range store.List(ctx, recordPrefix, "") {
 		if err != nil {
 			return nil, fmt.Errorf("list nodes: %w", err)

@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"iter"
@@ -16,6 +15,7 @@ import (
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
 	"bilberry.dev/bilberry/internal/store/register"
+	"bilberry.dev/bilberry/internal/testsupport/peertest"
 )
 
 func FuzzDecodeRecord(f *testing.F) {
@@ -58,20 +58,13 @@ func TestRewrittenRecordKeepsUnknownFields(t *testing.T) {
 		string(value.Data))
 }
 
-func corruptRegister(t *testing.T, store objectstore.Store, key string) {
-	for _, copyKey := range register.CopyKeys(key) {
-		_, err := store.Put(t.Context(), copyKey, bytes.Repeat([]byte("corrupt"), 20), objectstore.PutOptions{})
-		require.NoError(t, err)
-	}
-}
-
 func TestNodeWithADestroyedRecordReusesNoStreamNumber(t *testing.T) {
 	for _, isListingStale := range []bool{false, true} {
 		var store objectstore.Store = memstore.New()
 		// Streams 1 and 2 have lost every object.
 		_, err := stream.OpenEpoch(t.Context(), store, chain.StreamID{Node: "n1", Number: 3}, 1, nil)
 		require.NoError(t, err)
-		corruptRegister(t, store, getRecordKey("n1"))
+		peertest.CorruptRegister(t, store, getRecordKey("n1"))
 		if isListingStale {
 			store = storeWithoutListing{store}
 		}

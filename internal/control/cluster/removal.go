@@ -23,7 +23,7 @@ func (m *Membership) RemoveNode(ctx context.Context, node string) error {
 	if err != nil {
 		return err
 	}
-	m.storeRecord(record)
+	m.CacheRecord(record)
 	if err := m.checkUnreachable(ctx, record); err != nil {
 		return err
 	}
@@ -37,7 +37,7 @@ func (m *Membership) RemoveNode(ctx context.Context, node string) error {
 	}); err != nil {
 		return fmt.Errorf("record the removal of node %s: %w", node, err)
 	}
-	m.storeRecord(removed)
+	m.CacheRecord(removed)
 	m.Directory.MarkAbsent(node)
 	slog.Warn("an operator has declared a node gone", "removed_node", node)
 	m.announceRecordChange(ctx, node)
@@ -48,16 +48,16 @@ func (m *Membership) RemoveNode(ctx context.Context, node string) error {
 func (m *Membership) findRecordToRemove(ctx context.Context, node string) (Record, error) {
 	record, err := m.FindNode(ctx, node)
 	isLost := err == nil && record.URL == "" || failure.CodeOf(err) == failure.NotFound
-	if !isLost || !slices.Contains(m.getRing(), node) {
+	if !isLost || !slices.Contains(m.ListKnownNodes(), node) {
 		return record, err
 	}
-	known := m.getMember(node).record
+	known := m.GetMember(node).Record
 	known.Node = node
 	return known, nil
 }
 
 func (m *Membership) checkUnreachable(ctx context.Context, record Record) error {
-	_, err := m.sendProbe(ctx, record.Node, watchProbeTimeout)
+	_, err := m.SendProbe(ctx, record.Node, WatchProbeTimeout)
 	if err == nil || record.Node == m.nodeID {
 		return failure.Errorf(failure.Conflict,
 			"node %s answers at %s; only an unreachable node can be removed, so drain and stop it first",
@@ -74,11 +74,11 @@ func (m *Membership) checkUnreachable(ctx context.Context, record Record) error 
 // announceRecordChange may miss nodes. They read the record again after their next failed probe of node.
 func (m *Membership) announceRecordChange(ctx context.Context, node string) {
 	var group errgroup.Group
-	group.SetLimit(readConcurrency)
-	for _, other := range m.getRing()[1:] {
-		if !m.getMember(other).record.Removed {
+	group.SetLimit(ReadConcurrency)
+	for _, other := range m.ListKnownNodes()[1:] {
+		if !m.GetMember(other).Record.Removed {
 			group.Go(func() error {
-				ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+				ctx, cancel := context.WithTimeout(ctx, ProbeTimeout)
 				defer cancel()
 				_, err := Call(ctx, m, other, reloadRecordMethod, node)
 				return err
@@ -108,7 +108,7 @@ func (m *Membership) revokeRemoval(removed Record) {
 		slog.Warn("a removed node is running, so its removal is revoked", "removed_node", removed.Node, "error", err)
 	}
 	if err != nil {
-		m.storeRecord(removed) // The node's next probe repeats the attempt.
+		m.CacheRecord(removed) // The node's next probe repeats the attempt.
 	}
 }
 

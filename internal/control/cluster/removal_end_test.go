@@ -15,18 +15,18 @@ func TestEveryNodeLearnsThatARemovedNodeHasRegisteredAgain(t *testing.T) {
 			others = append(others, fleet.addNode(t, ""))
 		}
 		removed := fleet.addNode(t, "")
-		restarted := NewMembership(fleet.store, removed.client, removed.Self())
+		restarted := NewMembership(fleet.Store, removed.client, removed.Self())
 		_, err := removed.Register(t.Context(), func(record *Record) { record.Removed = true })
 		require.NoError(t, err)
 		removed.announceRecordChange(t.Context(), removed.nodeID)
-		require.NotContains(t, others[0].getActiveRing(), removed.nodeID)
+		require.NotContains(t, others[0].ListActiveNodes(), removed.nodeID)
 
 		_, err = restarted.Register(t.Context(), func(*Record) {})
 		require.NoError(t, err)
 		require.NoError(t, restarted.Join(t.Context()))
 		synctest.Wait()
 		for _, other := range others {
-			require.Contains(t, other.getActiveRing(), removed.nodeID, other.nodeID)
+			require.Contains(t, other.ListActiveNodes(), removed.nodeID, other.nodeID)
 		}
 	})
 }

@@ -11,7 +11,7 @@ import (
 func markRemoved(t *testing.T, fleet *memoryFleet, membership *Membership) {
 	record := membership.Self()
 	record.Removed = true
-	_, err := writeRecord(t.Context(), fleet.store, record, func(Record) error { return nil })
+	_, err := writeRecord(t.Context(), fleet.Store, record, func(Record) error { return nil })
 	require.NoError(t, err)
 }
 
@@ -24,14 +24,14 @@ func TestRemovedNodesAreNoNeighborsOrReplicaCandidates(t *testing.T) {
 	live := memberships[:3]
 	for _, removed := range memberships[len(live):] {
 		markRemoved(t, fleet, removed)
-		fleet.servers[removed.nodeID] = fleet.servers[live[0].nodeID] // It refuses the requests for another node.
+		fleet.Servers[removed.nodeID] = fleet.Servers[live[0].nodeID] // It refuses the requests for another node.
 	}
 	for index, membership := range live {
 		var expected []string
 		for _, other := range slices.Delete(slices.Clone(live), index, index+1) {
 			expected = append(expected, other.nodeID)
 		}
-		restarted := NewMembership(fleet.store, membership.client, membership.Self())
+		restarted := NewMembership(fleet.Store, membership.client, membership.Self())
 		require.NoError(t, restarted.Join(t.Context()))
 		require.ElementsMatch(t, expected, restarted.GetReachability().AnsweredNodes)
 		require.ElementsMatch(t, expected, restarted.ListReplicaCandidates(t.Context()))

@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	// maxCandidateCount is the number of ring successors that may become log replicas. With three
+	// MaxCandidateCount is the number of ring successors that may become log replicas. With three
 	// failure domains of equal size, one node in a million finds fewer than two other domains among them.
-	maxCandidateCount = 36
+	MaxCandidateCount = 36
 	// typicalCopyCount is the number of replica copies up to which a candidate counts as unloaded.
 	typicalCopyCount = 2
 )
@@ -38,14 +38,14 @@ func compareCandidates(a, b candidate) int {
 }
 
 func (m *Membership) describeCandidate(node string) candidate {
-	known := m.getMember(node)
-	described := candidate{node: node, domain: known.record.FailureDomain, rank: rankOtherDomain, copyCount: known.status.CopyCount}
+	known := m.GetMember(node)
+	described := candidate{node: node, domain: known.Record.FailureDomain, rank: rankOtherDomain, copyCount: known.Status.CopyCount}
 	switch {
-	case known.record.Draining, known.record.Removed:
+	case known.Record.Draining, known.Record.Removed:
 		described.rank = rankDraining
 	case described.domain != "" && described.domain == m.Self().FailureDomain:
 		described.rank = rankOwnDomain
-	case known.readAt.IsZero() || known.probeErr != nil:
+	case known.ReadAt.IsZero() || known.ProbeErr != nil:
 		described.rank = rankUnconfirmed
 	}
 	return described
@@ -53,8 +53,8 @@ func (m *Membership) describeCandidate(node string) candidate {
 
 // rankCandidates returns ring successors, best first. Equal candidates stay in ring order.
 func (m *Membership) rankCandidates() (candidates []candidate) {
-	others := m.getActiveRing()[1:]
-	for _, node := range others[:min(len(others), maxCandidateCount)] {
+	others := m.ListActiveNodes()[1:]
+	for _, node := range others[:min(len(others), MaxCandidateCount)] {
 		candidates = append(candidates, m.describeCandidate(node))
 	}
 	slices.SortStableFunc(candidates, compareCandidates)
@@ -71,7 +71,7 @@ func (m *Membership) rankCandidates() (candidates []candidate) {
 // ListReplicaCandidates returns ring successors without blocking. Nodes in distinct
 // failure domains come first, and within a rank those that hold few replica copies.
 func (m *Membership) ListReplicaCandidates(ctx context.Context) (nodes []string) {
-	if len(m.getActiveRing()) < minFleetSize && m.refreshing.CompareAndSwap(false, true) {
+	if len(m.ListActiveNodes()) < minFleetSize && m.refreshing.CompareAndSwap(false, true) {
 		go m.discoverNodes(ctx)
 	}
 	for _, current := range m.rankCandidates() {

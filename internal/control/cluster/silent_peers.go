@@ -24,13 +24,13 @@ const (
 // It does not wait while a neighbor serves this store, since that node could fail this one over meanwhile.
 func (m *Membership) WaitForSilentPeers(ctx context.Context, formerPeers []string) {
 	peers := m.GetReachability()
-	if slices.ContainsFunc(peers.AnsweredNodes, func(node string) bool { return m.getMember(node).status.Ready }) {
+	if slices.ContainsFunc(peers.AnsweredNodes, func(node string) bool { return m.GetMember(node).Status.Ready }) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, silentPeerTimeout)
 	defer cancel()
 	var group sync.WaitGroup
-	for _, node := range selectNeighbors(m.getActiveRing()[1:]) {
+	for _, node := range selectNeighbors(m.ListActiveNodes()[1:]) {
 		if slices.Contains(formerPeers, node) && !slices.Contains(peers.AnsweredNodes, node) && !slices.Contains(peers.OtherStoreNodes, node) {
 			group.Go(func() {
 				if status, err := m.probeSilentPeer(ctx, node); err == nil && status.Ready || errors.Is(err, peer.ErrOtherStoreInUse) {
@@ -42,7 +42,7 @@ func (m *Membership) WaitForSilentPeers(ctx context.Context, formerPeers []strin
 	group.Wait()
 }
 
-// probeSilentPeer is Probe with a handshake that probeTimeout does not limit.
+// probeSilentPeer is Probe with a handshake that ProbeTimeout does not limit.
 func (m *Membership) probeSilentPeer(ctx context.Context, node string) (status Status, err error) {
 	record, err := m.GetRecord(ctx, node)
 	if err != nil {

@@ -3,8 +3,6 @@ package cluster
 import (
 	"context"
 	"log/slog"
-	"maps"
-	"slices"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
@@ -12,6 +10,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/progress"
 	"bilberry.dev/bilberry/internal/control/directory"
+	"bilberry.dev/bilberry/internal/control/ownership"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/log/stream"
 )
@@ -19,56 +18,63 @@ import (
 // After a cold start the directory is empty, and a node that does not serve registers nothing.
 // Its stream index lists its tenants, and their manifests have their names.
 
+// IndexReadTimeout bounds a stall of the reads of a silent node's tenant names.
+const IndexReadTimeout = 2 * time.Second
+
 // successorPollInterval is how often a node checks whether a successor still depends on its registrations.
 const successorPollInterval = 10 * time.Second
 
-// registerSuccessors registers the tenants of the nodes that follow this one in the ring and do not serve.
+// RegisterSuccessors registers the tenants of the nodes that follow this one in the ring and do not serve.
 // It ends at the first node that answers, which covers the nodes after it. It must follow Join.
-func (m *Membership) registerSuccessors(ctx context.Context) {
-	for _, node := range m.getActiveRing()[1:] {
-		status, err := m.Probe(ctx, node, probeTimeout)
+func (m *Membership) RegisterSuccessors(ctx context.Context) {
+	r := m.registrar
+	for _, node := range m.ListActiveNodes()[1:] {
+		status, err := m.Probe(ctx, node, ProbeTimeout)
 		if ctx.Err() != nil || err == nil && status.Ready {
 			return
 		}
 		if err == nil {
 			// A node that answers has one interval in which to load and register its tenants itself.
-			go m.keepRegistered(ctx, node, false)
+			go r.keepRegistered(ctx, node, false)
 			return
 		}
-		m.startRegistration(ctx, node)
+		r.RegisterIndexedTenants(ctx, node)
 	}
 }
 
-// startRegistration returns after the first attempt to register the tenants of node.
-func (m *Membership) startRegistration(ctx context.Context, node string) {
-	isRegistered := m.registerIndexedTenants(ctx, node)
-	if _, isKept := m.keptNodes.LoadOrStore(node, struct{}{}); !isKept && node != m.nodeID {
-		go m.keepRegistered(ctx, node, isRegistered)
+// RegisterIndexedTenants returns after the first attempt to register the tenants of node.
+func (r *registrar) RegisterIndexedTenants(ctx context.Context, node string) {
+	m := r.membership
+	isRegistered := r.tryRegistration(ctx, node)
+	if _, isKept := r.keptNodes.LoadOrStore(node, struct{}{}); !isKept && node != m.nodeID {
+		go r.keepRegistered(ctx, node, isRegistered)
 	}
 }
 
 // keepRegistered registers the tenants of node until it serves or has failed over.
-func (m *Membership) keepRegistered(ctx context.Context, node string, isRegistered bool) {
-	defer m.keptNodes.Delete(node)
+func (r *registrar) keepRegistered(ctx context.Context, node string, isRegistered bool) {
+	m := r.membership
+	defer r.keptNodes.Delete(node)
 	defer m.Directory.ReleaseOwner(node)
 	for contextutil.Sleep(ctx, successorPollInterval) {
-		if status, err := m.Probe(ctx, node, probeTimeout); err == nil && status.Ready || !m.mayServeTenants(ctx, node) {
+		if status, err := m.Probe(ctx, node, ProbeTimeout); err == nil && status.Ready || !m.MayServeTenants(ctx, node) {
 			return
 		}
-		isRegistered = isRegistered || m.registerIndexedTenants(ctx, node)
+		isRegistered = isRegistered || r.tryRegistration(ctx, node)
 	}
 }
 
-// registerIndexedTenants reports whether it has read every manifest.
-func (m *Membership) registerIndexedTenants(ctx context.Context, node string) bool {
-	readCtx, cancel := progress.WithStallTimeout(ctx, indexedNameTimeout)
+// tryRegistration reports whether it has read every manifest.
+func (r *registrar) tryRegistration(ctx context.Context, node string) bool {
+	m := r.membership
+	readCtx, cancel := progress.WithStallTimeout(ctx, IndexReadTimeout)
 	defer cancel()
-	manifests, err := m.readIndexedManifests(readCtx, node, func(chain.TenantID) bool { return false })
+	manifests, err := m.ReadIndexedManifests(readCtx, node, func(chain.TenantID) bool { return false })
 	if stream.IsIndexLost(err) || failure.CodeOf(err) == failure.NotFound {
 		err = nil // The node has no stream yet, or it reports that loss when it starts.
 	}
 	for _, current := range manifests {
-		if holdsName(current) && current.Owner.Stream.Node == node {
+		if ownership.HoldsName(current) && current.Owner.Stream.Node == node {
 			m.Directory.RegisterForOwner(directory.Entry{
 				Tenant: current.Tenant, Name: current.Name, State: directory.Named, OwnershipEpoch: current.Owner.Epoch, Owner: node,
 			})
@@ -82,26 +88,14 @@ func (m *Membership) registerIndexedTenants(ctx context.Context, node string) bo
 	return true
 }
 
-// readIndexedManifests reads the manifests of the tenants that the newest stream of node has published,
+// ReadIndexedManifests reads the manifests of the tenants that the newest stream of node has published,
 // unless isExcluded. With an error it returns those that it has read.
-func (m *Membership) readIndexedManifests(
+func (m *Membership) ReadIndexedManifests(
 	ctx context.Context, node string, isExcluded func(chain.TenantID) bool,
 ) ([]*manifest.Manifest, error) {
-	record, err := readOrRebuildRecord(ctx, m.store, node)
+	record, err := ReadOrRebuildRecord(ctx, m.store, node)
 	if err != nil {
 		return nil, err
 	}
-	index, err := stream.ReadPublishedIndex(ctx, m.store, record.Stream())
-	if err != nil {
-		return nil, err
-	}
-	return readManifests(ctx, m.store, slices.DeleteFunc(slices.Collect(maps.Keys(index.Tenants)), isExcluded),
-		func(*manifest.Manifest) bool { return true })
-}
-
-// holdsName is false for an unfinished creation, which its client may repeat.
-func holdsName(current *manifest.Manifest) bool {
-	// A release that records no retention records no pending name either.
-	mayBeUnfinished := current.PendingName != nil || current.Retention.Period == 0 && current.Compacted == current.OldestBase()
-	return !current.IsDeleted() && !mayBeUnfinished
+	return ownership.ReadPublishedManifests(ctx, m.store, record.Stream(), isExcluded)
 }

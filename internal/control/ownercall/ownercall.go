@@ -11,7 +11,10 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/cluster"
+	"bilberry.dev/bilberry/internal/control/failover"
 	"bilberry.dev/bilberry/internal/control/peer"
+	"bilberry.dev/bilberry/internal/control/placement"
+	"bilberry.dev/bilberry/internal/control/routing"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
@@ -33,7 +36,9 @@ type Reference struct {
 // Client finds and reaches the owners of tenants.
 type Client struct {
 	Store      objectstore.Store
-	Router     *cluster.Router
+	Router     *routing.Router
+	Placement  *placement.Policy
+	Reassigner *failover.Reassigner
 	Membership *cluster.Membership
 }
 

@@ -5,15 +5,15 @@ import (
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/contextutil"
-	"bilberry.dev/bilberry/internal/control/cluster"
+	"bilberry.dev/bilberry/internal/control/failover"
 	"bilberry.dev/bilberry/internal/control/transfer"
 )
 
 // promotionVerifyDelay lets a promoted standby work off its backlog before it restores the whole backup.
 const promotionVerifyDelay = time.Minute
 
-// claimTenant answers cluster.ClaimMethod. The work continues if the caller stops waiting.
-func (m *Manager) claimTenant(ctx context.Context, request cluster.ClaimRequest) (struct{}, error) {
+// claimTenant answers failover.ClaimMethod. The work continues if the caller stops waiting.
+func (m *Manager) claimTenant(ctx context.Context, request failover.ClaimRequest) (struct{}, error) {
 	// The index is read beside the manifest. PrepareClaim reports an error.
 	m.host.tasks.Go(func(ctx context.Context) { _, _ = m.host.Packs.ReadAbandonedIndex(ctx, request.Stream) })
 	return struct{}{}, m.host.withExecutor(request.Tenant, func(claimer *executor) error {

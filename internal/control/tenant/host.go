@@ -14,7 +14,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/task"
 	"bilberry.dev/bilberry/internal/control/action"
 	"bilberry.dev/bilberry/internal/control/admission"
-	"bilberry.dev/bilberry/internal/control/cluster"
+	"bilberry.dev/bilberry/internal/control/failover"
 	"bilberry.dev/bilberry/internal/control/fork"
 	"bilberry.dev/bilberry/internal/control/localcopy"
 	"bilberry.dev/bilberry/internal/control/ownercall"
@@ -108,7 +108,7 @@ func (h *host) loadTenant(ctx context.Context, id chain.TenantID) (*Tenant, erro
 }
 
 func (h *host) ReconcileTenant(ctx context.Context, id chain.TenantID) error {
-	return h.withExecutor(id, func(current *executor) error { return current.reconcile(ctx, cluster.ClaimRequest{}) })
+	return h.withExecutor(id, func(current *executor) error { return current.reconcile(ctx, failover.ClaimRequest{}) })
 }
 
 // withExecutor calls use with the one executor of id.

@@ -11,7 +11,7 @@ import (
 	"bilberry.dev/bilberry/internal/control/peer"
 )
 
-// locateTenant answers cluster.LocateMethod. failure.NotOwner is a denial, on which a creation may take the name.
+// locateTenant answers routing.LocateMethod. failure.NotOwner is a denial, on which a creation may take the name.
 func (m *Manager) locateTenant(_ context.Context, key string) (chain.TenantID, error) {
 	loading, loadErr := m.listLoadingTenants() // A load may end during this call.
 	if tenant := m.FindByName(key); tenant != nil {

@@ -23,7 +23,11 @@ import (
 	"bilberry.dev/bilberry/internal/control/action"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/config"
+	"bilberry.dev/bilberry/internal/control/failover"
+	"bilberry.dev/bilberry/internal/control/ownership"
 	"bilberry.dev/bilberry/internal/control/packcache"
+	"bilberry.dev/bilberry/internal/control/placement"
+	"bilberry.dev/bilberry/internal/control/routing"
 	"bilberry.dev/bilberry/internal/log/nodelog"
 	"bilberry.dev/bilberry/internal/log/replication"
 	"bilberry.dev/bilberry/internal/log/stream"
@@ -48,7 +52,9 @@ type Options struct {
 	BlockCache *blockcache.Cache
 	Packs      *packcache.Cache
 	Membership *cluster.Membership
-	Router     *cluster.Router
+	Router     *routing.Router
+	Placement  *placement.Policy
+	Reassigner *failover.Reassigner
 	Leader     *replication.Leader
 	Log        *nodelog.Log
 	Stream     *stream.Writer
@@ -128,7 +134,7 @@ func (m *Manager) loadAll(ctx context.Context) {
 	}
 	// A lost log may have held the only entry by which a tenant joined the stream.
 	owned, err := backoff.Retry(ctx, func() ([]chain.TenantID, error) {
-		return cluster.ListStreamTenants(ctx, m.host.Store, m.host.Stream.ID())
+		return ownership.ListStreamTenants(ctx, m.host.Store, m.host.Stream.ID())
 	}, backoff.WithMaxElapsedTime(0))
 	if err == nil {
 		m.reconcileTenants(ctx, slices.Values(owned))

@@ -5,8 +5,10 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/control/cluster"
+	"bilberry.dev/bilberry/internal/control/failover"
 	"bilberry.dev/bilberry/internal/control/fork"
 	"bilberry.dev/bilberry/internal/control/peer"
+	"bilberry.dev/bilberry/internal/control/routing"
 	"bilberry.dev/bilberry/internal/control/transfer"
 	"bilberry.dev/bilberry/internal/format/manifest"
 )
@@ -20,8 +22,8 @@ const (
 
 // HandlePeers answers other nodes' tenant calls with the Manager that getManager returns.
 func HandlePeers(server *peer.Server, getManager func() (*Manager, error)) {
-	peer.HandleWith(server, getManager, cluster.ClaimMethod, (*Manager).claimTenant)
-	peer.HandleWith(server, getManager, cluster.LocateMethod, (*Manager).locateTenant)
+	peer.HandleWith(server, getManager, failover.ClaimMethod, (*Manager).claimTenant)
+	peer.HandleWith(server, getManager, routing.LocateMethod, (*Manager).locateTenant)
 	peer.HandleWith(server, getManager, cluster.AddUncertainTimesMethod, (*Manager).addUncertainTimes)
 	peer.HandleWith(server, getManager, tokensMethod, (*Manager).readTokens)
 	peer.HandleWith(server, getManager, revocationsMethod, (*Manager).serveRevocations)

@@ -9,7 +9,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/action"
-	"bilberry.dev/bilberry/internal/control/cluster"
+	"bilberry.dev/bilberry/internal/control/failover"
 	"bilberry.dev/bilberry/internal/control/fork"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/control/transfer"
@@ -24,7 +24,7 @@ import (
 type reconciliation struct {
 	executor *executor
 	// request is zero unless another node asked for a claim.
-	request cluster.ClaimRequest
+	request failover.ClaimRequest
 
 	// current is the manifest that the last action read or wrote, or nil if there is none.
 	current *catalog.Verified
@@ -39,7 +39,7 @@ type reconciliation struct {
 
 // reconcile returns nil if the tenant is served, or belongs to another node.
 // It fails for a request that this node refuses, so that the caller tries another node.
-func (e *executor) reconcile(ctx context.Context, request cluster.ClaimRequest) error {
+func (e *executor) reconcile(ctx context.Context, request failover.ClaimRequest) error {
 	task := &reconciliation{executor: e, request: request}
 	err := action.IgnoreRefusal(e.runTask(ctx, lifecycle.Event{Kind: lifecycle.ReconcileRequested}, nil, task.listHandlers()))
 	if err == nil && request.Tenant == e.id && task.isClaimRefused {

@@ -20,6 +20,7 @@ func newTransferService(shared *host) *transfer.Service {
 	return &transfer.Service{Options: transfer.Options{
 		Host: transferHost{shared}, Config: shared.Config, Clock: shared.Clock, Tasks: shared.tasks,
 		Store: shared.Store, Packs: shared.Packs, Membership: shared.Membership,
+		Placement: shared.Placement, Reassigner: shared.Reassigner,
 		Leader: shared.Leader, Log: shared.Log, Stream: shared.Stream,
 		Copies: shared.copies, Disk: shared.Resources.Disk, Writes: shared.writes,
 		IsStoreHealthy: shared.IsStoreHealthy, MeasureSyncLatency: shared.MeasureSyncLatency, SaveVersions: shared.SaveVersions,

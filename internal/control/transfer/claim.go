@@ -6,7 +6,7 @@ import (
 	"log/slog"
 
 	"bilberry.dev/bilberry/internal/backup/restore"
-	"bilberry.dev/bilberry/internal/control/cluster"
+	"bilberry.dev/bilberry/internal/control/failover"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/log/stream"
@@ -58,7 +58,7 @@ func (c *Claim) describeError(err error) error {
 }
 
 // CopyDatabase performs lifecycle.CopyDatabase.
-func (c *Claim) CopyDatabase(ctx context.Context, request cluster.ClaimRequest) (lifecycle.Event, error) {
+func (c *Claim) CopyDatabase(ctx context.Context, request failover.ClaimRequest) (lifecycle.Event, error) {
 	previous := c.previous.Manifest
 	result, err := classifyCopy(c.target.copyFromBackup(ctx, c.reader, c.owner.Start), previous, c.owner.Start)
 	if err == nil {

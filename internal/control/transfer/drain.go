@@ -73,7 +73,7 @@ func (d *drain) emptyNode(ctx context.Context) error {
 	if err := d.waitUntilEmpty(ctx); err != nil {
 		return err
 	}
-	if err := d.service.Membership.ReassignUnclaimedTenants(ctx); err != nil {
+	if err := d.service.Reassigner.ReassignUnclaimedTenants(ctx); err != nil {
 		return err
 	}
 	return d.waitUntilEmpty(ctx) // This node may have claimed one of them meanwhile.
@@ -159,7 +159,7 @@ func (s *Service) MoveToOtherNode(ctx context.Context, tenant Tenant) error {
 	excluded := []string{s.Config.NodeID}
 	var moveErr error
 	for range maxMoveTargets {
-		target, err := s.Membership.PlaceTenant(ctx, excluded...)
+		target, err := s.Placement.PlaceTenant(ctx, excluded...)
 		if err != nil {
 			return cmp.Or(moveErr, err)
 		}

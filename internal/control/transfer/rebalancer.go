@@ -68,7 +68,7 @@ func (r *rebalancer) runRounds(ctx context.Context) {
 			continue
 		}
 		if slices.ContainsFunc(observed.Tenants, func(tenant rebalance.Tenant) bool { return tenant.IsMovable }) {
-			observed.Targets = r.service.Membership.SampleTargets(ctx, r.state.Target)
+			observed.Targets = r.service.Placement.SampleTargets(ctx, r.state.Target)
 		}
 		var moves []rebalance.Move
 		moves, r.state = rebalance.Plan(r.state, observed)

@@ -17,10 +17,12 @@ import (
 	"bilberry.dev/bilberry/internal/control/admission"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/config"
+	"bilberry.dev/bilberry/internal/control/failover"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/control/localcopy"
 	"bilberry.dev/bilberry/internal/control/packcache"
 	"bilberry.dev/bilberry/internal/control/peer"
+	"bilberry.dev/bilberry/internal/control/placement"
 	"bilberry.dev/bilberry/internal/control/rebalance"
 	"bilberry.dev/bilberry/internal/log/nodelog"
 	"bilberry.dev/bilberry/internal/log/replication"
@@ -37,6 +39,8 @@ type Options struct {
 	Store      objectstore.Store
 	Packs      *packcache.Cache
 	Membership *cluster.Membership
+	Placement  *placement.Policy
+	Reassigner *failover.Reassigner
 	Leader     *replication.Leader
 	Log        *nodelog.Log
 	Stream     *stream.Writer

@@ -176,7 +176,7 @@ func (l *standbyLink) selectNode(ctx context.Context) (selected string, err erro
 	self := membership.Self()
 	for excluded := append([]string{self.Node}, l.failedNodes...); len(excluded) <= maxStandbyCandidates; {
 		var candidate cluster.Record
-		if candidate, err = membership.PlaceTenant(ctx, excluded...); err != nil {
+		if candidate, err = l.service.Placement.PlaceTenant(ctx, excluded...); err != nil {
 			break
 		}
 		if self.FailureDomain == "" || candidate.FailureDomain != self.FailureDomain {

@@ -16,6 +16,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/cluster"
+	"bilberry.dev/bilberry/internal/control/ownership"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/log/replication"
 	"bilberry.dev/bilberry/internal/log/stream"
@@ -110,7 +111,7 @@ func findLastReadableTxid(ctx context.Context, reader *restore.Reader) (chain.Tx
 // acceptDamagedTenants adds the tenants that wait for the files on the node of record
 // to result, and gives them other owners unless result.DryRun is set.
 func (b backend) acceptDamagedTenants(ctx context.Context, record cluster.Record, result *adminapi.AcceptLossResult) error {
-	manifests, err := b.membership.ListUnclaimedTenants(ctx, record)
+	manifests, err := ownership.ListUnclaimedTenants(ctx, b.store, record.Stream())
 	if err != nil {
 		return err
 	}
@@ -129,7 +130,7 @@ func (b backend) acceptDamagedTenants(ctx context.Context, record cluster.Record
 			if result.DryRun {
 				return nil
 			}
-			return b.membership.ClaimDamagedTenant(ctx, unclaimed)
+			return b.reassigner.ClaimDamagedTenant(ctx, unclaimed)
 		})
 	}
 	err = group.Wait()
@@ -147,7 +148,7 @@ func (b backend) findTenantsAtRisk(ctx context.Context, id chain.StreamID, resul
 		result.SafeUntil = index.ClosedTime.AsTime()
 	}
 	// Only the lost log may name a tenant that joined recently, and only the index one whose manifest is damaged.
-	manifests, err := cluster.FindOwnedManifests(ctx, b.store, id)
+	manifests, err := ownership.FindOwnedManifests(ctx, b.store, id)
 	if err != nil {
 		return err
 	}

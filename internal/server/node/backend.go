@@ -96,7 +96,7 @@ func (b backend) PlaceTenant(ctx context.Context, excluded []string) (peer.Addre
 	if err := b.waitUntilJoined(ctx); err != nil {
 		return peer.Address{}, err
 	}
-	record, err := b.membership.PlaceTenant(ctx, excluded...)
+	record, err := b.placement.PlaceTenant(ctx, excluded...)
 	return record.Address, err
 }
 

@@ -11,7 +11,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/contextutil"
-	"bilberry.dev/bilberry/internal/control/cluster"
+	"bilberry.dev/bilberry/internal/control/ownership"
 	"bilberry.dev/bilberry/internal/log/replication"
 	"bilberry.dev/bilberry/internal/log/replication/protocol"
 	"bilberry.dev/bilberry/internal/log/stream"
@@ -68,7 +68,7 @@ func (b *blockedLogs) refreshLog(blocked *blockedLog) bool {
 	index, err := stream.ReadIndex(b.lifetime, b.store, report.Stream)
 	isSealed := err == nil && index.IsSealed(report.Epoch)
 	if names == nil && !isSealed {
-		names, _ = cluster.ListTenantNames(b.lifetime, b.store, report.Stream) // The next call tries again.
+		names, _ = ownership.ListTenantNames(b.lifetime, b.store, report.Stream) // The next call tries again.
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()

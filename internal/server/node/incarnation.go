@@ -119,6 +119,8 @@ func (n *node) newTenantOptions(current *incarnation) tenant.Options {
 		OnNewFileError:     n.faults.recordNewFileError,
 		Membership:         n.membership,
 		Router:             n.router,
+		Placement:          n.placement,
+		Reassigner:         n.reassigner,
 		Leader:             current.leader,
 		Log:                current.log,
 		Stream:             current.writer,

@@ -53,9 +53,9 @@ type epochOutcome struct {
 // askForOutcomes is call, and fails if a node has learned of another that was not asked.
 func (n *node) askForOutcomes(
 	ctx context.Context, request epochOutcomeRequest,
-	call func(context.Context, *cluster.Router, peer.Method[epochOutcomeRequest, epochOutcome], epochOutcomeRequest) (outcomeReplies, error),
+	call func(context.Context, *cluster.Membership, peer.Method[epochOutcomeRequest, epochOutcome], epochOutcomeRequest) (outcomeReplies, error),
 ) (outcomeReplies, error) {
-	replies, err := call(ctx, n.router, epochOutcomeMethod, request)
+	replies, err := call(ctx, n.membership, epochOutcomeMethod, request)
 	for _, outcome := range replies.Responses {
 		if n.membership.AddKnownNodes(outcome.KnownNodes) && err == nil {
 			err = errors.New("the other nodes know of a node that has not been asked yet")

@@ -7,6 +7,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/cluster"
+	"bilberry.dev/bilberry/internal/control/ownership"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/log/stream"
@@ -48,7 +49,7 @@ func (b backend) acceptLostIndex(
 				"no loss is at stake: node %s is running, and rewrites the index of stream %s itself", id.Node, id)
 		}
 	}
-	manifests, err := cluster.FindOwnedManifests(ctx, b.store, id)
+	manifests, err := ownership.FindOwnedManifests(ctx, b.store, id)
 	if err != nil || isObsolete && len(manifests) == 0 {
 		return false, err
 	}

@@ -20,7 +20,7 @@ func (n *node) collectMetrics() metrics.Snapshot {
 		ReplicasExpected:   n.config.LogReplicas,
 		QuarantinedCopies:  n.countQuarantinedCopies(),
 		OwnerlessTenants:   n.failover.CountDamagedTenants(),
-		Failovers:          n.failover.Count(),
+		Failovers:          n.failover.GetCount(),
 		Resources:          append(n.resources.ListUsage(), n.blockCache.GetUsage()),
 		StoreRequests:      map[string]uint64{},
 		StoreBytesSent:     uint64(storeStats.BytesSent),

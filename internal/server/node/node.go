@@ -22,8 +22,11 @@ import (
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/config"
+	"bilberry.dev/bilberry/internal/control/failover"
 	"bilberry.dev/bilberry/internal/control/packcache"
 	"bilberry.dev/bilberry/internal/control/peer"
+	"bilberry.dev/bilberry/internal/control/placement"
+	"bilberry.dev/bilberry/internal/control/routing"
 	"bilberry.dev/bilberry/internal/control/tenant"
 	"bilberry.dev/bilberry/internal/log/replication"
 	"bilberry.dev/bilberry/internal/server/api"
@@ -63,8 +66,10 @@ type node struct {
 	binding      *storeBinding
 	membership   *cluster.Membership
 	upgrade      cluster.FormatUpgrade
-	router       *cluster.Router
-	failover     *cluster.Failover
+	router       *routing.Router
+	placement    *placement.Policy
+	reassigner   *failover.Reassigner
+	failover     *failover.Coordinator
 	replication  *replication.Service
 	blockCache   *blockcache.Cache
 	packs        *packcache.Cache
@@ -112,6 +117,7 @@ func Run(ctx context.Context, settings config.Config, version string, environmen
 			services.Go(func() { n.upgrade.Run(lifetime) })
 			services.Go(func() { n.watchClusterRecord(lifetime) })
 			services.Go(func() { n.probePeersAfterSteps(lifetime) })
+			go n.membership.RegisterSuccessors(lifetime)
 			n.failover.WatchSuccessors(lifetime)
 		}
 	})
@@ -179,22 +185,12 @@ func newNode(lifetime context.Context, settings config.Config, version string, e
 	n.membership.OnPeerTime = n.clock.ObservePeer
 	n.upgrade.Membership = n.membership
 	n.blockedLogs = newBlockedLogs(lifetime, n.store)
-	n.router = cluster.NewRouter(n.membership, settings.FailoverTimeout)
+	n.placement = placement.NewPolicy(n.membership)
+	n.reassigner = failover.NewReassigner(n.store, n.membership, n.placement)
+	n.router = routing.NewRouter(n.store, n.membership, n.reassigner, settings.FailoverTimeout)
 	n.blockCache = blockcache.New(n.resources.Machine.PlanMemory().BlockCacheBytes)
 	n.packs = packcache.New(n.store, n.membership, n.blockCache)
-	n.failover = &cluster.Failover{
-		Prepare:            n.packs.Prefetch,
-		CheckStoreIsActive: n.record.getRefusal,
-		Membership:         n.membership,
-		Clock:              n.clock.Now,
-		SuspectTimeout:     settings.SuspectTimeout,
-		FailoverTimeout:    settings.FailoverTimeout,
-		GCGrace:            settings.GCGrace,
-		Recover: func(ctx context.Context, id chain.StreamID) error {
-			_, err := n.replication.Recover(ctx, id, false)
-			return err
-		},
-	}
+	n.failover = n.newCoordinator()
 	n.replication, err = n.newReplication(lifetime)
 	return n, err
 }
@@ -206,6 +202,25 @@ func (n *node) newRecordWatch(store objectstore.Store) *recordWatch {
 		onRebuild: func(nodes []string) {
 			n.membership.AddKnownNodes(nodes)
 			n.router.ReportStoreLoss()
+		},
+	}
+}
+
+func (n *node) newCoordinator() *failover.Coordinator {
+	return &failover.Coordinator{
+		Prepare:            n.packs.Prefetch,
+		CheckStoreIsActive: n.record.getRefusal,
+		Store:              n.store,
+		Members:            n.membership,
+		Directory:          n.membership.Directory,
+		Reassigner:         n.reassigner,
+		Clock:              n.clock.Now,
+		SuspectTimeout:     n.config.SuspectTimeout,
+		FailoverTimeout:    n.config.FailoverTimeout,
+		GCGrace:            n.config.GCGrace,
+		Recover: func(ctx context.Context, id chain.StreamID) error {
+			_, err := n.replication.Recover(ctx, id, false)
+			return err
 		},
 	}
 }
@@ -305,6 +320,7 @@ func (n *node) addPeerRoutes(publicHandler *api.Handler) http.Handler {
 	peers.HandleConnections(n.serveReplication)
 	n.membership.HandleProbes(peers, n.getProbeStatus)
 	n.membership.HandleAliasProbes(peers)
+	n.reassigner.HandlePeers(peers)
 	advanceMarkMethod.Handle(peers, n.advanceMark)
 	epochOutcomeMethod.Handle(peers, n.reportEpochOutcome)
 	n.packs.HandlePeers(peers)

@@ -1,4 +1,5 @@
-package cluster
+// Package ownership reads from the store which tenants belong to a stream.
+package ownership
 
 import (
 	"context"
@@ -17,21 +18,25 @@ import (
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
-// ListUnclaimedTenants returns the readable manifests that name an abandoned stream of the node of record.
-func (m *Membership) ListUnclaimedTenants(ctx context.Context, record Record) (manifests []*manifest.Manifest, err error) {
-	for id := record.Stream(); id.Number > 0; id.Number-- {
+const readConcurrency = 32
+
+// ListUnclaimedTenants returns the readable manifests that name an abandoned stream of the node whose last stream is newest.
+func ListUnclaimedTenants(
+	ctx context.Context, store objectstore.Store, newest chain.StreamID,
+) (manifests []*manifest.Manifest, err error) {
+	for id := newest; id.Number > 0; id.Number-- {
 		// A node begins a stream only once the previous one is abandoned, so only the newest needs its index as proof.
-		if id == record.Stream() {
-			index, err := stream.ReadIndex(ctx, m.store, id)
+		if id == newest {
+			index, err := stream.ReadIndex(ctx, store, id)
 			if stream.IsIndexLost(err) || err == nil && index.State != pack.StateAbandoned {
 				continue
 			}
 		}
-		tenants, err := ListStreamTenants(ctx, m.store, id)
+		tenants, err := ListStreamTenants(ctx, store, id)
 		if err != nil {
 			return nil, err
 		}
-		owned, err := readOwnedManifests(ctx, m.store, id, tenants)
+		owned, err := readOwnedManifests(ctx, store, id, tenants)
 		if err != nil {
 			return nil, err
 		}
@@ -115,4 +120,24 @@ func readManifests(
 	}
 	err = group.Wait()
 	return manifests, err
+}
+
+// ReadPublishedManifests reads the manifests of the tenants that the stream id has published, unless isExcluded.
+// With an error it returns those that it has read.
+func ReadPublishedManifests(
+	ctx context.Context, store objectstore.Store, id chain.StreamID, isExcluded func(chain.TenantID) bool,
+) ([]*manifest.Manifest, error) {
+	index, err := stream.ReadPublishedIndex(ctx, store, id)
+	if err != nil {
+		return nil, err
+	}
+	return readManifests(ctx, store, slices.DeleteFunc(slices.Collect(maps.Keys(index.Tenants)), isExcluded),
+		func(*manifest.Manifest) bool { return true })
+}
+
+// HoldsName is false for an unfinished creation, which its client may repeat.
+func HoldsName(current *manifest.Manifest) bool {
+	// A release that records no retention records no pending name either.
+	mayBeUnfinished := current.PendingName != nil || current.Retention.Period == 0 && current.Compacted == current.OldestBase()
+	return !current.IsDeleted() && !mayBeUnfinished
 }

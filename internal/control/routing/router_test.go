@@ -1,4 +1,4 @@
-package cluster
+package routing
 
 import (
 	"context"
@@ -17,33 +17,26 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/cluster"
+	"bilberry.dev/bilberry/internal/control/failover"
 	"bilberry.dev/bilberry/internal/control/peer"
-	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/control/placement"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
+	"bilberry.dev/bilberry/internal/testsupport/clustertest"
 )
-
-func createTenant(t *testing.T, fleet *memoryFleet, name string, owner chain.StreamID) *catalog.Verified {
-	created, err := catalog.CreateManifest(t.Context(), fleet.store, &manifest.Manifest{
-		Tenant: chain.NewTenantID(), Name: name, PageSize: 512,
-		Owner: manifest.Ownership{Stream: owner}, Generations: []manifest.Generation{{ID: "root"}},
-	})
-	require.NoError(t, err)
-	require.NoError(t, catalog.BindName(t.Context(), fleet.store, name, created.Manifest.Tenant))
-	return created
-}
 
 func TestWaitingForOwnersReadsNoIndexAndFewManifests(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const tenantCount = 200
-		fleet := newMemoryFleet()
-		unserved := chain.StreamID{Node: fleet.addNode(t, "").nodeID, Number: 2}
-		router := NewRouter(fleet.addNode(t, ""), 10*time.Second)
+		fleet := clustertest.NewFleet()
+		unserved := chain.StreamID{Node: fleet.JoinNode(t).Self().Node, Number: 2}
+		router := newRouter(fleet, fleet.JoinNode(t))
 		for index := range tenantCount {
-			createTenant(t, fleet, fmt.Sprint("tenant-", index), unserved)
+			fleet.CreateTenant(t, fmt.Sprint("tenant-", index), unserved)
 		}
 		var requestCount atomic.Int64
-		fleet.store.SetHook(func(_ context.Context, request memstore.Request, apply func() error) error {
+		fleet.Store.SetHook(func(_ context.Context, request memstore.Request, apply func() error) error {
 			requestCount.Add(1)
 			assert.False(t, strings.HasPrefix(request.Key, unserved.KeyPrefix()), request.Key)
 			return apply()
@@ -63,29 +56,29 @@ func TestWaitingForOwnersReadsNoIndexAndFewManifests(t *testing.T) {
 
 func TestWaitingLookupFollowsAChangeOfOwner(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		fleet := newMemoryFleet()
-		created := createTenant(t, fleet, "orders", chain.StreamID{Node: fleet.addNode(t, "").nodeID, Number: 2})
-		claimer := fleet.addNode(t, "")
+		fleet := clustertest.NewFleet()
+		created := fleet.CreateTenant(t, "orders", chain.StreamID{Node: fleet.JoinNode(t).Self().Node, Number: 2})
+		claimer := fleet.JoinNode(t)
 		time.AfterFunc(2*time.Second, func() {
 			next := created.Manifest.Clone()
 			next.Owner.Stream = claimer.Self().Stream()
-			_, err := catalog.SwapManifest(t.Context(), fleet.store, created, next)
+			_, err := catalog.SwapManifest(t.Context(), fleet.Store, created, next)
 			assert.NoError(t, err)
 		})
-		location, err := NewRouter(fleet.addNode(t, ""), 10*time.Second).Locate(t.Context(), "orders", false)
+		location, err := newRouter(fleet, fleet.JoinNode(t)).Locate(t.Context(), "orders", false)
 		require.NoError(t, err)
-		assert.Equal(t, claimer.nodeID, location.Node)
+		assert.Equal(t, claimer.Self().Node, location.Node)
 	})
 }
 
 func TestLookupAsksTheOtherNodesIfTheStoreRefusesItsRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		fleet := newMemoryFleet()
-		owner := fleet.addNode(t, "")
-		id := createTenant(t, fleet, "orders", owner.Self().Stream()).Manifest.Tenant
-		LocateMethod.Handle(fleet.servers[owner.nodeID], func(context.Context, string) (chain.TenantID, error) { return id, nil })
-		router := NewRouter(fleet.addNode(t, ""), 10*time.Second)
-		fleet.store.SetHook(func(context.Context, memstore.Request, func() error) error { return errors.New("403 AccessDenied") })
+		fleet := clustertest.NewFleet()
+		owner := fleet.JoinNode(t)
+		id := fleet.CreateTenant(t, "orders", owner.Self().Stream()).Manifest.Tenant
+		LocateMethod.Handle(fleet.Servers[owner.Self().Node], func(context.Context, string) (chain.TenantID, error) { return id, nil })
+		router := newRouter(fleet, fleet.JoinNode(t))
+		fleet.Store.SetHook(func(context.Context, memstore.Request, func() error) error { return errors.New("403 AccessDenied") })
 		location, err := router.Locate(t.Context(), "orders", false)
 		require.NoError(t, err)
 		assert.Equal(t, Location{id, owner.Self().Address}, location)
@@ -94,21 +87,21 @@ func TestLookupAsksTheOtherNodesIfTheStoreRefusesItsRead(t *testing.T) {
 
 func TestRouteIsHeldWhileItsRestartedOwnerRecovers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		fleet := newMemoryFleet()
-		owner := fleet.addNode(t, "")
+		fleet := clustertest.NewFleet()
+		owner := fleet.JoinNode(t)
 		var isRecovering atomic.Bool
-		location := peer.NewLocation(fleet.store)
-		fleet.servers[owner.nodeID] = peer.NewServer(owner.nodeID, "secret", location, http.NotFoundHandler())
-		owner.HandleProbes(fleet.servers[owner.nodeID], func() Status { return Status{Ready: !isRecovering.Load()} })
-		createTenant(t, fleet, "orders", owner.Self().Stream())
-		router := NewRouter(fleet.addNode(t, ""), 10*time.Second)
+		location := peer.NewLocation(fleet.Store)
+		fleet.Servers[owner.Self().Node] = peer.NewServer(owner.Self().Node, "secret", location, http.NotFoundHandler())
+		owner.HandleProbes(fleet.Servers[owner.Self().Node], func() cluster.Status { return cluster.Status{Ready: !isRecovering.Load()} })
+		fleet.CreateTenant(t, "orders", owner.Self().Stream())
+		router := newRouter(fleet, fleet.JoinNode(t))
 		expected, err := router.Locate(t.Context(), "orders", false)
 		require.NoError(t, err)
 
 		time.Sleep(ownerPollInterval)
 		isRecovering.Store(true)
 		time.AfterFunc(routeHoldTime+time.Second/2, func() { isRecovering.Store(false) })
-		fleet.store.SetHook(func(_ context.Context, request memstore.Request, apply func() error) error {
+		fleet.Store.SetHook(func(_ context.Context, request memstore.Request, apply func() error) error {
 			assert.NotContains(t, request.Key, "orders")
 			return apply()
 		})
@@ -120,9 +113,9 @@ func TestRouteIsHeldWhileItsRestartedOwnerRecovers(t *testing.T) {
 
 func TestCloseEndsAWaitingLookup(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		fleet := newMemoryFleet()
-		createTenant(t, fleet, "orders", chain.StreamID{Node: fleet.addNode(t, "").nodeID, Number: 2})
-		router := NewRouter(fleet.addNode(t, ""), 10*time.Second)
+		fleet := clustertest.NewFleet()
+		fleet.CreateTenant(t, "orders", chain.StreamID{Node: fleet.JoinNode(t).Self().Node, Number: 2})
+		router := newRouter(fleet, fleet.JoinNode(t))
 		time.AfterFunc(time.Second, router.Close)
 		_, err := router.Locate(t.Context(), "orders", false)
 		require.ErrorContains(t, err, "is stopping")
@@ -132,25 +125,25 @@ func TestCloseEndsAWaitingLookup(t *testing.T) {
 
 func TestRouteIsHeldDespiteAReadyAnswerThatPrecedesTheStop(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		fleet := newMemoryFleet()
-		owner, entry := fleet.addNode(t, ""), fleet.addNode(t, "")
+		fleet := clustertest.NewFleet()
+		owner, entry := fleet.JoinNode(t), fleet.JoinNode(t)
 		var isStopped atomic.Bool
-		fleet.servers[owner.nodeID] = peer.NewServer(owner.nodeID, "secret", peer.NewLocation(fleet.store), http.NotFoundHandler())
-		owner.HandleProbes(fleet.servers[owner.nodeID], func() Status {
+		fleet.Servers[owner.Self().Node] = peer.NewServer(owner.Self().Node, "secret", peer.NewLocation(fleet.Store), http.NotFoundHandler())
+		owner.HandleProbes(fleet.Servers[owner.Self().Node], func() cluster.Status {
 			defer time.Sleep(10 * time.Millisecond)
-			return Status{Ready: !isStopped.Load()}
+			return cluster.Status{Ready: !isStopped.Load()}
 		})
-		createTenant(t, fleet, "orders", owner.Self().Stream())
-		router := NewRouter(entry, 10*time.Second)
+		fleet.CreateTenant(t, "orders", owner.Self().Stream())
+		router := newRouter(fleet, entry)
 		expected, err := router.Locate(t.Context(), "orders", false)
 		require.NoError(t, err)
 
 		time.Sleep(ownerPollInterval)
-		entry.startSharedProbe(owner.nodeID)
+		entry.StartSharedProbe(owner.Self().Node)
 		time.Sleep(5 * time.Millisecond)
 		isStopped.Store(true)
 		time.AfterFunc(time.Second, func() { isStopped.Store(false) })
-		fleet.store.SetHook(func(_ context.Context, request memstore.Request, apply func() error) error {
+		fleet.Store.SetHook(func(_ context.Context, request memstore.Request, apply func() error) error {
 			assert.NotContains(t, request.Key, "orders")
 			return apply()
 		})
@@ -158,4 +151,8 @@ func TestRouteIsHeldDespiteAReadyAnswerThatPrecedesTheStop(t *testing.T) {
 		require.NoError(t, err)
 		assert.Equal(t, expected, actual)
 	})
+}
+
+func newRouter(fleet *clustertest.Fleet, entry *cluster.Membership) *Router {
+	return NewRouter(fleet.Store, entry, failover.NewReassigner(fleet.Store, entry, placement.NewPolicy(entry)), 10*time.Second)
 }

@@ -1,4 +1,5 @@
-package cluster
+// Package failover abandons the streams of failed nodes, and gives their tenants to other nodes.
+package failover
 
 import (
 	"context"
@@ -15,6 +16,9 @@ import (
 	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/cluster"
+	"bilberry.dev/bilberry/internal/control/directory"
+	"bilberry.dev/bilberry/internal/control/ownership"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/catalog"
@@ -25,9 +29,27 @@ const claimConcurrency = 256
 
 var errPacksRemain = errors.New("packs are still referenced")
 
-// Failover gives the tenants of failed nodes new owners, and collects the packs of their streams.
-type Failover struct {
-	Membership *Membership
+// Members is what a Coordinator needs of cluster.Membership.
+type Members interface {
+	Self() cluster.Record
+	GetOwnStatus() cluster.Status
+	ListKnownNodes() []string
+	GetMember(node string) cluster.Member
+	GetRecord(ctx context.Context, node string) (cluster.Record, error)
+	CacheRecord(cluster.Record)
+	Probe(ctx context.Context, node string, maxAge time.Duration) (cluster.Status, error)
+	SendProbe(ctx context.Context, node string, timeout time.Duration) (cluster.Status, error)
+	GetUnansweredDuration(node string) time.Duration
+	IsStoreReadable(ctx context.Context, timeout time.Duration) bool
+	ForwardRanges(ctx context.Context, tenant chain.TenantID, ranges []clock.UncertainRange) error
+}
+
+// Coordinator gives the tenants of failed nodes new owners, and collects the packs of their streams.
+type Coordinator struct {
+	Store      objectstore.Store
+	Members    Members
+	Directory  *directory.Directory
+	Reassigner *Reassigner
 	Clock      clock.Clock
 	// Recover seals the current epoch of another node's stream.
 	Recover func(context.Context, chain.StreamID) error
@@ -44,20 +66,20 @@ type Failover struct {
 	ownerless ownerlessTenants
 }
 
-// Count returns the number of streams that this node has abandoned.
-func (f *Failover) Count() uint64 { return f.count.Load() }
+// GetCount returns the number of streams that this node has abandoned.
+func (c *Coordinator) GetCount() uint64 { return c.count.Load() }
 
 // AdoptStreams starts to reassign the tenants and collect the packs of the
 // abandoned stream last and of its node's earlier streams.
-func (f *Failover) AdoptStreams(ctx context.Context, last chain.StreamID) {
+func (c *Coordinator) AdoptStreams(ctx context.Context, last chain.StreamID) {
 	for id := last; id.Number > 0; id.Number-- {
-		if _, adopted := f.adopted.LoadOrStore(id, struct{}{}); adopted {
+		if _, adopted := c.adopted.LoadOrStore(id, struct{}{}); adopted {
 			continue
 		}
 		go func() {
-			retryUntilDone(ctx, id, f.reassignTenants)
-			go retryUntilDone(ctx, id, f.forwardRanges)
-			retryUntilDone(ctx, id, f.collectPacks)
+			retryUntilDone(ctx, id, c.reassignTenants)
+			go retryUntilDone(ctx, id, c.forwardRanges)
+			retryUntilDone(ctx, id, c.collectPacks)
 		}()
 	}
 }
@@ -71,12 +93,12 @@ func retryUntilDone(ctx context.Context, id chain.StreamID, step func(context.Co
 	}
 }
 
-func (f *Failover) reassignTenants(ctx context.Context, id chain.StreamID) error {
+func (c *Coordinator) reassignTenants(ctx context.Context, id chain.StreamID) error {
 	// A claim does nothing while the index is rolled back, and that index may lack tenants. This read repairs it.
-	if _, err := stream.ReadAbandonedIndex(ctx, f.Membership.store, id); err != nil && !stream.IsIndexLost(err) {
+	if _, err := stream.ReadAbandonedIndex(ctx, c.Store, id); err != nil && !stream.IsIndexLost(err) {
 		return err
 	}
-	tenants, err := ListStreamTenants(ctx, f.Membership.store, id)
+	tenants, err := ownership.ListStreamTenants(ctx, c.Store, id)
 	if err != nil {
 		return err
 	}
@@ -84,11 +106,11 @@ func (f *Failover) reassignTenants(ctx context.Context, id chain.StreamID) error
 	group.SetLimit(claimConcurrency)
 	for _, tenant := range tenants {
 		group.Go(func() error {
-			err := f.Membership.reassignTenant(ctx, ClaimRequest{Tenant: tenant, Stream: id})
+			err := c.Reassigner.ReassignTenant(ctx, ClaimRequest{Tenant: tenant, Stream: id})
 			if failure.IsDamage(err) || errors.Is(err, objectstore.ErrNotFound) {
-				f.ownerless.addTenant(ctx, f.Membership.store, tenant, id)
+				c.ownerless.addTenant(ctx, c.Store, tenant, id)
 			} else if err == nil {
-				f.ownerless.removeTenant(tenant, id)
+				c.ownerless.removeTenant(tenant, id)
 			}
 			return err
 		})
@@ -96,16 +118,16 @@ func (f *Failover) reassignTenants(ctx context.Context, id chain.StreamID) error
 	return group.Wait()
 }
 
-func (f *Failover) forwardRanges(ctx context.Context, id chain.StreamID) error {
-	if err := stream.ForwardAbandonedRanges(ctx, f.Membership.store, id, f.Membership.ForwardRanges); !stream.IsIndexLost(err) {
+func (c *Coordinator) forwardRanges(ctx context.Context, id chain.StreamID) error {
+	if err := stream.ForwardAbandonedRanges(ctx, c.Store, id, c.Members.ForwardRanges); !stream.IsIndexLost(err) {
 		return err
 	}
 	return nil
 }
 
-func (f *Failover) collectPacks(ctx context.Context, id chain.StreamID) error {
-	store := f.Membership.store
-	done, err := stream.CollectAbandoned(ctx, store, id, f.Clock, f.GCGrace, func(ctx context.Context, tenant chain.TenantID) (chain.Txid, error) {
+func (c *Coordinator) collectPacks(ctx context.Context, id chain.StreamID) error {
+	store := c.Store
+	done, err := stream.CollectAbandoned(ctx, store, id, c.Clock, c.GCGrace, func(ctx context.Context, tenant chain.TenantID) (chain.Txid, error) {
 		return catalog.ReadCompactedTxid(ctx, store, tenant)
 	})
 	if stream.IsIndexLost(err) {

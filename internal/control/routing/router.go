@@ -1,4 +1,5 @@
-package cluster
+// Package routing finds the owner of a tenant's name, and whether a name is in use although the store lacks it.
+package routing
 
 import (
 	"context"
@@ -13,10 +14,16 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/formatgate"
+	"bilberry.dev/bilberry/internal/control/cluster"
+	"bilberry.dev/bilberry/internal/control/directory"
+	"bilberry.dev/bilberry/internal/control/failover"
 	"bilberry.dev/bilberry/internal/control/peer"
+	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
 // LocateMethod asks a node for the id of the live tenant that it serves under a name, or of any tenant as id:ID.
@@ -27,9 +34,9 @@ const (
 	// routeTimeout is how long a request waits for a tenant to have a reachable owner.
 	routeTimeout       = 5 * time.Second
 	routeRetryInterval = 250 * time.Millisecond
-	ownerPollInterval  = 50 * time.Millisecond
+	ownerPollInterval  = cluster.PollInterval
 	// routeHoldTime is how long after its owner was last ready a route is not read again. It covers the start of a process.
-	routeHoldTime = 4 * time.Second
+	routeHoldTime = cluster.RestartDuration
 	// Every node may wait for the tenants of one failed node, so these bound what a waiting node
 	// sends, per second and in a burst. See journal/fleet.md.
 	manifestRereadInterval = time.Second
@@ -43,9 +50,34 @@ type Location struct {
 	peer.Address
 }
 
+// Members is what a Router needs of cluster.Membership.
+type Members interface {
+	GetClient() *peer.Client
+	ListActiveNodes() []string
+	GetMember(node string) cluster.Member
+	GetContactRecord(ctx context.Context, node string) (cluster.Record, error)
+	GetUnansweredDuration(node string) time.Duration
+	SendProbe(ctx context.Context, node string, timeout time.Duration) (cluster.Status, error)
+	StartSharedProbe(node string) <-chan singleflight.Result
+	MayServeTenants(ctx context.Context, node string) bool
+	IsOwnRecordLost(ctx context.Context) bool
+	ReadIndexedManifests(ctx context.Context, node string, isExcluded func(chain.TenantID) bool) ([]*manifest.Manifest, error)
+}
+
+// Claims is what a Router needs of failover.Reassigner.
+type Claims interface {
+	FindClaimer(node string, tenant chain.TenantID) (claimer peer.Address, found bool)
+	ReassignTenant(context.Context, failover.ClaimRequest) error
+}
+
 // Router maps tenant names to owners.
 type Router struct {
-	membership *Membership
+	node       string
+	store      objectstore.Store
+	members    Members
+	claims     Claims
+	directory  *directory.Directory
+	formatGate *formatgate.Gate
 	cache      *expirable.LRU[string, Location]
 	lookups    singleflight.Group
 	closed     chan struct{}
@@ -66,10 +98,17 @@ type unservedStream struct {
 }
 
 // NewRouter returns a Router with an empty cache.
-func NewRouter(membership *Membership, failoverTimeout time.Duration) *Router {
+func NewRouter(
+	store objectstore.Store, membership *cluster.Membership, claims Claims, failoverTimeout time.Duration,
+) *Router {
 	return &Router{
 		closed:            make(chan struct{}),
-		membership:        membership,
+		node:              membership.Self().Node,
+		store:             store,
+		members:           membership,
+		claims:            claims,
+		directory:         membership.Directory,
+		formatGate:        membership.FormatGate,
 		cache:             expirable.NewLRU[string, Location](routeCacheSize, nil, 0),
 		manifestRereads:   rate.NewLimiter(maxManifestRereadRate, maxManifestRereadRate),
 		upgradeCalls:      rate.NewLimiter(maxUpgradeCallRate, maxUpgradeCallRate),
@@ -92,7 +131,7 @@ func (r *Router) Locate(ctx context.Context, name string, refresh bool) (Locatio
 	case <-ctx.Done():
 		return Location{}, failure.Errorf(failure.Unavailable, "locate tenant %q: %w", name, ctx.Err())
 	case <-r.closed:
-		return Location{}, failure.Errorf(failure.Unavailable, "locate tenant %q: node %s is stopping", name, r.membership.nodeID)
+		return Location{}, failure.Errorf(failure.Unavailable, "locate tenant %q: node %s is stopping", name, r.node)
 	case result := <-lookup:
 		if result.Shared && failure.CodeOf(result.Err) == failure.TenantNotFound {
 			// The shared lookup may have started before the tenant was created.
@@ -137,49 +176,48 @@ func (r *Router) waitForOwner(ctx context.Context, name string, refresh bool) (L
 // findRegisteredOwner returns the owner that the directory has for name, if that node is ready. A request
 // is forwarded only to a node that has just answered a probe, so this probe is no additional call.
 func (r *Router) findRegisteredOwner(ctx context.Context, name string) (_ Location, found bool) {
-	m := r.membership
-	entries := m.Directory.FindFirst(ctx, name)
+	entries := r.directory.FindFirst(ctx, name)
 	// A node finds its own tenants without a route, so an entry that names it is usually from before a move.
-	if len(entries) == 0 || entries[0].Owner == m.nodeID {
+	if len(entries) == 0 || entries[0].Owner == r.node {
 		return Location{}, false
 	}
 	owner := entries[0].Owner
-	if known := m.getMember(owner); time.Since(known.probedAt) >= probeTimeout && m.getUnansweredDuration(owner) < routeRetryInterval {
+	if known := r.members.GetMember(owner); time.Since(known.ProbedAt) >= cluster.ProbeTimeout && r.members.GetUnansweredDuration(owner) < routeRetryInterval {
 		select {
-		case <-m.startSharedProbe(owner):
+		case <-r.members.StartSharedProbe(owner):
 		case <-time.After(routeRetryInterval):
 		case <-ctx.Done():
 		}
 	}
-	known := m.getMember(owner)
-	return Location{entries[0].Tenant, known.record.Address}, known.status.Ready && time.Since(known.probedAt) < probeTimeout
+	known := r.members.GetMember(owner)
+	return Location{entries[0].Tenant, known.Record.Address}, known.Status.Ready && time.Since(known.ProbedAt) < cluster.ProbeTimeout
 }
 
 // followOwner waits, without the store, until an owner that has just gone down is back or is replaced.
 // It gives up if the owner is ready at once, since the tenant must then have left it.
 func (r *Router) followOwner(ctx context.Context, previous Location) (_ Location, found bool) {
-	initial := r.membership.getMember(previous.Node)
-	lastReady, hasEarlierProbe := initial.lastReady.time, !initial.unansweredSince.IsZero()
-	deadline := lastReady.Add(routeHoldTime)
+	initial := r.members.GetMember(previous.Node)
+	LastReady, hasEarlierProbe := initial.LastReady.Time, !initial.UnansweredSince.IsZero()
+	deadline := LastReady.Add(routeHoldTime)
 	for startTime, wasDown := time.Now(), false; time.Now().Before(deadline) && ctx.Err() == nil; {
 		known := r.pollNode(ctx, previous.Node, startTime)
-		isCurrent := !known.probedAt.Before(startTime)
-		if isCurrent && known.status.Ready && !wasDown && hasEarlierProbe {
+		isCurrent := !known.ProbedAt.Before(startTime)
+		if isCurrent && known.Status.Ready && !wasDown && hasEarlierProbe {
 			// The owner may have given that answer before it stopped.
-			known = r.pollNode(ctx, previous.Node, known.probedAt.Add(time.Nanosecond))
+			known = r.pollNode(ctx, previous.Node, known.ProbedAt.Add(time.Nanosecond))
 		}
-		if known.record.Draining {
+		if known.Record.Draining {
 			break
 		}
-		if isCurrent && known.status.Ready {
-			return Location{previous.Tenant, known.record.Address}, wasDown
+		if isCurrent && known.Status.Ready {
+			return Location{previous.Tenant, known.Record.Address}, wasDown
 		}
-		if claimer, found := r.membership.findClaimer(previous.Node, previous.Tenant); found {
+		if claimer, found := r.claims.FindClaimer(previous.Node, previous.Tenant); found {
 			return Location{previous.Tenant, claimer}, true
 		}
 		wasDown = wasDown || isCurrent
-		if isCurrent && known.probeErr == nil && !known.status.Failed {
-			deadline = lastReady.Add(2 * routeHoldTime) // The owner is back, and a slow store only delays its recovery.
+		if isCurrent && known.ProbeErr == nil && !known.Status.Failed {
+			deadline = LastReady.Add(2 * routeHoldTime) // The owner is back, and a slow store only delays its recovery.
 		}
 	}
 	return Location{}, false
@@ -187,10 +225,10 @@ func (r *Router) followOwner(ctx context.Context, previous Location) (_ Location
 
 // pollNode returns what is known of node after a probe, which all lookups share, or after ownerPollInterval.
 // It starts none while the last one is that recent and ended after startTime.
-func (r *Router) pollNode(ctx context.Context, node string, startTime time.Time) member {
+func (r *Router) pollNode(ctx context.Context, node string, startTime time.Time) cluster.Member {
 	var probed <-chan singleflight.Result
-	if last := r.membership.getMember(node).probedAt; last.Before(startTime) || time.Since(last) >= ownerPollInterval {
-		probed = r.membership.startSharedProbe(node)
+	if last := r.members.GetMember(node).ProbedAt; last.Before(startTime) || time.Since(last) >= ownerPollInterval {
+		probed = r.members.StartSharedProbe(node)
 	}
 	timeout := time.After(ownerPollInterval)
 	select {
@@ -201,7 +239,7 @@ func (r *Router) pollNode(ctx context.Context, node string, startTime time.Time)
 	case <-timeout:
 	case <-ctx.Done():
 	}
-	return r.membership.getMember(node)
+	return r.members.GetMember(node)
 }
 
 // findOwner reads the owner from the store. If that read is slow or fails it asks the
@@ -211,14 +249,14 @@ func (r *Router) findOwner(ctx context.Context, name string) (Location, error) {
 	defer cancel()
 	answers := make(chan Location, 1)
 	askDirectory := sync.OnceFunc(func() {
-		nodes := r.listPossibleOwners(r.membership.Directory.Find(lookupCtx, name))
-		if location, found, _ := r.askOwners(lookupCtx, nodes, name, watchProbeTimeout); found {
+		nodes := r.listPossibleOwners(r.directory.Find(lookupCtx, name))
+		if location, found, _ := r.askOwners(lookupCtx, nodes, name, cluster.WatchProbeTimeout); found {
 			answers <- location
 			cancel()
 		}
 	})
-	timer := time.AfterFunc(refreshTimeout, askDirectory)
-	current, err := catalog.ReadManifestByName(lookupCtx, r.membership.store, name)
+	timer := time.AfterFunc(cluster.RefreshTimeout, askDirectory)
+	current, err := catalog.ReadManifestByName(lookupCtx, r.store, name)
 	timer.Stop()
 	if isInconclusive(err) {
 		askDirectory()
@@ -254,17 +292,17 @@ func isInconclusive(err error) bool {
 // waitUntilServed probes the node of the stream id until it serves that stream,
 // and follows tenant to another stream if its manifest changes meanwhile.
 func (r *Router) waitUntilServed(ctx context.Context, tenant chain.TenantID, id chain.StreamID) (Location, error) {
-	startTime, known := time.Now(), r.membership.getMember(id.Node)
+	startTime, known := time.Now(), r.members.GetMember(id.Node)
 	for readAt := startTime; ctx.Err() == nil; known = r.pollNode(ctx, id.Node, startTime) {
-		status := known.status
-		if time.Since(known.probedAt) < routeRetryInterval && status.Ready && status.Record.Stream() == id {
+		status := known.Status
+		if time.Since(known.ProbedAt) < routeRetryInterval && status.Ready && status.Record.Stream() == id {
 			r.unservedStreams.Remove(id)
 			return Location{tenant, status.Record.Address}, nil
 		}
-		if !known.unansweredSince.IsZero() {
-			if claimer, found := r.membership.findClaimer(id.Node, tenant); found {
-				if time.Since(known.probedAt) >= ownerPollInterval {
-					r.membership.startSharedProbe(id.Node) // The node may be back and own the tenant again.
+		if !known.UnansweredSince.IsZero() {
+			if claimer, found := r.claims.FindClaimer(id.Node, tenant); found {
+				if time.Since(known.ProbedAt) >= ownerPollInterval {
+					r.members.StartSharedProbe(id.Node) // The node may be back and own the tenant again.
 				}
 				return Location{tenant, claimer}, nil
 			}
@@ -286,11 +324,11 @@ func (r *Router) waitUntilServed(ctx context.Context, tenant chain.TenantID, id 
 // rereadOwner returns the stream in the manifest of tenant, after finishing an overdue failover of previous.
 func (r *Router) rereadOwner(ctx context.Context, tenant chain.TenantID, previous chain.StreamID) (chain.StreamID, error) {
 	if r.isFailoverOverdue(ctx, previous) {
-		if err := r.membership.reassignTenant(ctx, ClaimRequest{Tenant: tenant, Stream: previous}); err != nil {
+		if err := r.claims.ReassignTenant(ctx, failover.ClaimRequest{Tenant: tenant, Stream: previous}); err != nil {
 			return chain.StreamID{}, err
 		}
 	}
-	current, err := catalog.ReadHint(ctx, r.membership.store, tenant)
+	current, err := catalog.ReadHint(ctx, r.store, tenant)
 	if err != nil {
 		return chain.StreamID{}, err
 	}
@@ -307,7 +345,7 @@ func (r *Router) isFailoverOverdue(ctx context.Context, id chain.StreamID) bool 
 		r.unservedStreams.Add(id, unserved)
 	}
 	if !unserved.isAbandoned.Load() && unserved.indexReads.Allow() {
-		if index, err := stream.ReadIndex(ctx, r.membership.store, id); err == nil && index.State == pack.StateAbandoned {
+		if index, err := stream.ReadIndex(ctx, r.store, id); err == nil && index.State == pack.StateAbandoned {
 			unserved.isAbandoned.Store(true)
 		}
 	}

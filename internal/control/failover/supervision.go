@@ -1,4 +1,4 @@
-package cluster
+package failover
 
 import (
 	"context"
@@ -7,6 +7,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/task"
+	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/log/stream"
 )
@@ -36,23 +37,22 @@ func (s *supervision) isOverdue() bool {
 
 // WatchSuccessors fails over the nodes that follow this one in the ring, up to the first
 // that serves. It covers a node whose log replicas did not finish the failover.
-func (f *Failover) WatchSuccessors(ctx context.Context) {
-	go f.Membership.registerSuccessors(ctx)
+func (c *Coordinator) WatchSuccessors(ctx context.Context) {
 	var supervisions map[string]*supervision
-	for range task.Repeat(ctx, "supervision", max(f.GetRestartTimeout(), probeTimeout)) {
+	for range task.Repeat(ctx, "supervision", max(c.GetRestartTimeout(), cluster.ProbeTimeout)) {
 		previous := supervisions
 		supervisions = map[string]*supervision{}
-		for _, node := range f.Membership.getRing()[1:] {
+		for _, node := range c.Members.ListKnownNodes()[1:] {
 			current := previous[node]
 			if current == nil {
 				current = new(supervision)
 			}
-			if current.isDone && f.Membership.getMember(node).record.Removed {
-				_, _ = f.Membership.GetRecord(ctx, node) // It notices a node that has registered again.
+			if current.isDone && c.Members.GetMember(node).Record.Removed {
+				_, _ = c.Members.GetRecord(ctx, node) // It notices a node that has registered again.
 				supervisions[node] = current
 				continue
 			}
-			status, err := f.Membership.Probe(ctx, node, 0)
+			status, err := c.Members.Probe(ctx, node, 0)
 			if err == nil && status.Ready {
 				break
 			}
@@ -60,44 +60,44 @@ func (f *Failover) WatchSuccessors(ctx context.Context) {
 			if current.silentRoundCount++; err == nil && !status.Failed {
 				current.silentRoundCount = 0
 				// In a cold start or a store outage, the node is no worse than this one.
-				if !f.Membership.getOwnStatus().IsHealthy() {
+				if !c.Members.GetOwnStatus().IsHealthy() {
 					current.roundCount = 0
 					continue
 				}
 			}
-			if current.isDone && f.Membership.getMember(node).record.StreamNumber <= current.state.stream.Number {
+			if current.isDone && c.Members.GetMember(node).Record.StreamNumber <= current.state.stream.Number {
 				continue
 			}
-			if err := f.superviseNode(ctx, node, current); err != nil && ctx.Err() == nil && current.silentRoundCount != 1 {
+			if err := c.superviseNode(ctx, node, current); err != nil && ctx.Err() == nil && current.silentRoundCount != 1 {
 				slog.Warn("a node that does not serve cannot be failed over yet", "unreachable_node", node, "error", err)
 			}
 		}
-		f.markAbsentNodes(supervisions)
+		c.markAbsentNodes(supervisions)
 	}
 }
 
 // markAbsentNodes moves the directory's shards off the nodes that have failed over and do not answer.
-func (f *Failover) markAbsentNodes(supervisions map[string]*supervision) {
+func (c *Coordinator) markAbsentNodes(supervisions map[string]*supervision) {
 	for node, current := range supervisions {
-		if current.isDone && current.silentRoundCount > 0 && f.Membership.getUnansweredDuration(node) > 0 {
-			f.Membership.Directory.MarkAbsent(node)
+		if current.isDone && current.silentRoundCount > 0 && c.Members.GetUnansweredDuration(node) > 0 {
+			c.Directory.MarkAbsent(node)
 		}
 	}
 }
 
 // superviseNode advances the failover of node by at most one step.
-func (f *Failover) superviseNode(ctx context.Context, node string, current *supervision) error {
+func (c *Coordinator) superviseNode(ctx context.Context, node string, current *supervision) error {
 	roundCount := current.roundCount
 	current.roundCount, current.isDone = 0, false // After a store error the wait starts again.
-	record, err := readOrRebuildRecord(ctx, f.Membership.store, node)
+	record, err := cluster.ReadOrRebuildRecord(ctx, c.Store, node)
 	if err != nil {
 		return err
 	}
 	if record.URL != "" {
-		f.Membership.storeRecord(record)
+		c.Members.CacheRecord(record)
 	}
 	id := record.Stream()
-	index, err := stream.ReadRepairedIndex(ctx, f.Membership.store, id)
+	index, err := stream.ReadRepairedIndex(ctx, c.Store, id)
 	if err != nil && !stream.IsIndexLost(err) {
 		return err
 	}
@@ -114,21 +114,21 @@ func (f *Failover) superviseNode(ctx context.Context, node string, current *supe
 	case err != nil:
 		// Whether or not the node created the stream, it had abandoned the earlier ones.
 		// The index may be restored, or its creation may land late, so it is read again.
-		f.AdoptStreams(ctx, chain.StreamID{Node: node, Number: id.Number - 1})
+		c.AdoptStreams(ctx, chain.StreamID{Node: node, Number: id.Number - 1})
 		if record.CreatedStreamNumber < id.Number && !failure.IsDamage(err) {
 			return nil
 		}
 	case index.State == pack.StateAbandoned:
-		f.AdoptStreams(ctx, id)
+		c.AdoptStreams(ctx, id)
 		current.isDone = true
-	case index.State == pack.StateSealed && !f.Membership.getOwnStatus().Ready:
+	case index.State == pack.StateSealed && !c.Members.GetOwnStatus().Ready:
 		current.roundCount = 0 // Nodes that start in a store outage cannot probe each other.
 	case index.State == pack.StateSealed:
-		if err = f.abandonStream(ctx, id, index.Epoch); err != nil {
+		if err = c.abandonStream(ctx, id, index.Epoch); err != nil {
 			current.roundCount = 1
 		}
 	default:
-		if err = f.Recover(ctx, id); err == nil {
+		if err = c.Recover(ctx, id); err == nil {
 			current.state.isSealed, current.roundCount = true, 1
 		}
 	}

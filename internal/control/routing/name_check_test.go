@@ -1,4 +1,4 @@
-package cluster
+package routing
 
 import (
 	"context"
@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -17,19 +16,20 @@ import (
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
 	"bilberry.dev/bilberry/internal/store/register"
+	"bilberry.dev/bilberry/internal/testsupport/clustertest"
 )
 
 func TestNameCheckAsksNodesThatRegisterNothingOnlyDuringAnUpgrade(t *testing.T) {
 	for _, isLossKnown := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
-			fleet, id := newMemoryFleet(), chain.NewTenantID()
-			owner, entry := fleet.addNode(t, ""), fleet.addNode(t, "")
+			fleet, id := clustertest.NewFleet(), chain.NewTenantID()
+			owner, entry := fleet.JoinNode(t), fleet.JoinNode(t)
 			var callCount atomic.Int64
-			LocateMethod.Handle(fleet.servers[owner.nodeID], func(context.Context, string) (chain.TenantID, error) {
+			LocateMethod.Handle(fleet.Servers[owner.Self().Node], func(context.Context, string) (chain.TenantID, error) {
 				callCount.Add(1)
 				return id, nil
 			})
-			router := NewRouter(entry, 10*time.Second)
+			router := newRouter(fleet, entry)
 			if isLossKnown {
 				router.ReportStoreLoss()
 			}
@@ -39,7 +39,7 @@ func TestNameCheckAsksNodesThatRegisterNothingOnlyDuringAnUpgrade(t *testing.T) 
 			assert.Equal(t, Location{id, owner.Self().Address}, location)
 
 			entry.FormatGate.OpenFor(formatgate.RecordFormat)
-			_, found, err = NewRouter(entry, 10*time.Second).FindLiveTenant(t.Context(), "orders")
+			_, found, err = newRouter(fleet, entry).FindLiveTenant(t.Context(), "orders")
 			require.NoError(t, err)
 			assert.False(t, found)
 			assert.EqualValues(t, 1, callCount.Load())
@@ -49,28 +49,28 @@ func TestNameCheckAsksNodesThatRegisterNothingOnlyDuringAnUpgrade(t *testing.T) 
 
 func TestNameCheckReadsTheIndexOfASilentNodeOfAnEarlierRelease(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		ctx, fleet := t.Context(), newMemoryFleet()
+		ctx, fleet := t.Context(), clustertest.NewFleet()
 		// The node has no handler for LocateMethod, so it neither confirms nor denies a name.
-		owner, entry := fleet.addNode(t, ""), fleet.addNode(t, "")
+		owner, entry := fleet.JoinNode(t), fleet.JoinNode(t)
 		record := owner.Self()
 		record.MaxFormat = formatgate.MinPeerFormat
-		entry.storeRecord(record)
-		created := createTenant(t, fleet, "orders", record.Stream())
+		entry.CacheRecord(record)
+		created := fleet.CreateTenant(t, "orders", record.Stream())
 		next := created.Manifest.Clone()
 		next.Retention.Period = 1
-		_, err := catalog.SwapManifest(ctx, fleet.store, created, next)
+		_, err := catalog.SwapManifest(ctx, fleet.Store, created, next)
 		require.NoError(t, err)
 		index := pack.Index{State: pack.StateOpen, Epoch: 1, Tenants: map[chain.TenantID]pack.Tenant{next.Tenant: {}}}
-		_, err = register.Swap(ctx, fleet.store, pack.IndexKey(record.Stream()), register.Value{}, index.Encode())
+		_, err = register.Swap(ctx, fleet.Store, pack.IndexKey(record.Stream()), register.Value{}, index.Encode())
 		require.NoError(t, err)
 
-		router := NewRouter(entry, 10*time.Second)
+		router := newRouter(fleet, entry)
 		location, found, err := router.FindLiveTenant(ctx, "orders")
 		require.NoError(t, err)
 		require.True(t, found)
 		assert.Equal(t, Location{next.Tenant, record.Address}, location)
 
-		fleet.store.SetHook(func(_ context.Context, request memstore.Request, apply func() error) error {
+		fleet.Store.SetHook(func(_ context.Context, request memstore.Request, apply func() error) error {
 			assert.False(t, strings.HasPrefix(request.Key, next.Tenant.KeyPrefix()), "the name in %s is cached", request.Key)
 			return apply()
 		})

@@ -1,4 +1,4 @@
-package cluster
+package routing
 
 import (
 	"context"
@@ -13,7 +13,9 @@ import (
 	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/base/progress"
+	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/directory"
+	"bilberry.dev/bilberry/internal/control/ownership"
 	"bilberry.dev/bilberry/internal/control/peer"
 	"bilberry.dev/bilberry/internal/store/catalog"
 )
@@ -25,15 +27,13 @@ const (
 	nameCheckTimeout = 250 * time.Millisecond
 	// maxUpgradeCallRate bounds the calls, per second and in a burst, to the nodes that may register no tenant.
 	maxUpgradeCallRate = 1000
-	// indexedNameTimeout bounds a stall of the reads of findIndexedTenants.
-	indexedNameTimeout = 2 * time.Second
 )
 
 // FindLiveTenant is FindOwnerDuringRebuild, for a name that is free in the store. If no loss is known, it still
 // consults the directory and the cached route, but no silent node makes it fail.
 func (r *Router) FindLiveTenant(ctx context.Context, name string) (_ Location, found bool, _ error) {
 	waitForEntries := parallel.Start(func() ([]directory.Entry, error) {
-		return r.membership.Directory.FindAfterRegistrations(ctx, name)
+		return r.directory.FindAfterRegistrations(ctx, name)
 	})
 	if location, found, err := r.FindOwnerDuringRebuild(ctx, name); found || err != nil {
 		return location, found, err
@@ -50,7 +50,7 @@ func (r *Router) FindLiveTenant(ctx context.Context, name string) (_ Location, f
 		candidates = r.findIndexedTenants(ctx, undecidedNodes, name)
 	}
 	for _, entry := range entries {
-		address, _ := r.membership.Directory.FindAddress(entry.Owner)
+		address, _ := r.directory.FindAddress(entry.Owner)
 		address.Node = entry.Owner
 		candidates = append(candidates, Location{entry.Tenant, address})
 	}
@@ -64,10 +64,10 @@ func (r *Router) FindLiveTenant(ctx context.Context, name string) (_ Location, f
 		}
 		checked = append(checked, location.Tenant)
 		// Neither an entry, a route nor a former owner may know of a deletion.
-		switch current, err := catalog.ReadManifest(ctx, r.membership.store, location.Tenant); {
-		case err == nil && !current.Manifest.IsDeleted(), isLost(err) && location == served:
+		switch current, err := catalog.ReadManifest(ctx, r.store, location.Tenant); {
+		case err == nil && !current.Manifest.IsDeleted(), cluster.IsLost(err) && location == served:
 			return location, true, nil
-		case err != nil && !isLost(err):
+		case err != nil && !cluster.IsLost(err):
 			return Location{}, false, err
 		}
 	}
@@ -77,7 +77,7 @@ func (r *Router) FindLiveTenant(ctx context.Context, name string) (_ Location, f
 // findIndexedTenants returns the live tenants of name that the store lists for those of nodes that may run a release
 // without the directory. An unreadable object must not stop all creations, so the objects of the name then decide.
 func (r *Router) findIndexedTenants(ctx context.Context, nodes []string, name string) (locations []Location) {
-	ctx, cancel := progress.WithStallTimeout(ctx, indexedNameTimeout)
+	ctx, cancel := progress.WithStallTimeout(ctx, cluster.IndexReadTimeout)
 	defer cancel()
 	hasOtherName := func(id chain.TenantID) bool {
 		cached, isCached := r.tenantNames.Get(id)
@@ -85,18 +85,18 @@ func (r *Router) findIndexedTenants(ctx context.Context, nodes []string, name st
 	}
 	var mutex sync.Mutex
 	var group errgroup.Group
-	group.SetLimit(readConcurrency)
+	group.SetLimit(cluster.ReadConcurrency)
 	for _, node := range nodes {
-		record := r.membership.getMember(node).record
+		record := r.members.GetMember(node).Record
 		if record.MaxFormat >= formatgate.RecordFormat {
 			continue
 		}
 		group.Go(func() error {
-			manifests, _ := r.membership.readIndexedManifests(ctx, node, hasOtherName)
+			manifests, _ := r.members.ReadIndexedManifests(ctx, node, hasOtherName)
 			mutex.Lock()
 			defer mutex.Unlock()
 			for _, current := range manifests {
-				if r.tenantNames.Add(current.Tenant, current.Name); current.Name == name && holdsName(current) {
+				if r.tenantNames.Add(current.Tenant, current.Name); current.Name == name && ownership.HoldsName(current) {
 					locations = append(locations, Location{current.Tenant, peer.Address{Node: node, URL: record.URL}})
 				}
 			}
@@ -109,13 +109,13 @@ func (r *Router) findIndexedTenants(ctx context.Context, nodes []string, name st
 
 // doAllOwnersRegister is false while a node may run a release without the directory.
 func (r *Router) doAllOwnersRegister() bool {
-	return r.membership.FormatGate.Allows(formatgate.RecordFormat)
+	return r.formatGate.Allows(formatgate.RecordFormat)
 }
 
 // listPossibleOwners returns the owners of entries. During an upgrade it returns every node, up to maxUpgradeCallRate.
 func (r *Router) listPossibleOwners(entries []directory.Entry) []string {
 	if !r.doAllOwnersRegister() {
-		if nodes := r.membership.getActiveRing(); r.upgradeCalls.AllowN(time.Now(), len(nodes)) {
+		if nodes := r.members.ListActiveNodes(); r.upgradeCalls.AllowN(time.Now(), len(nodes)) {
 			return nodes
 		}
 	}
@@ -139,13 +139,13 @@ func (r *Router) askOwners(
 	defer cancel()
 	var mutex sync.Mutex
 	var group errgroup.Group
-	group.SetLimit(readConcurrency)
+	group.SetLimit(cluster.ReadConcurrency)
 	for _, node := range nodes {
 		group.Go(func() error {
 			var tenant chain.TenantID
-			record, err := r.membership.getContactRecord(ctx, node)
+			record, err := r.members.GetContactRecord(ctx, node)
 			if err == nil {
-				tenant, err = LocateMethod.Call(ctx, r.membership.client, record.Address, key)
+				tenant, err = LocateMethod.Call(ctx, r.members.GetClient(), record.Address, key)
 			}
 			mutex.Lock()
 			defer mutex.Unlock()

@@ -1,4 +1,4 @@
-package cluster
+package failover
 
 import (
 	"bytes"
@@ -91,18 +91,18 @@ func (o *ownerlessTenants) applyManifest(current *manifest.Manifest, isDeleted b
 }
 
 // CountDamagedTenants returns the number of tenants of adopted streams that have no owner because their backup is damaged.
-func (f *Failover) CountDamagedTenants() int {
-	f.ownerless.mutex.Lock()
-	defer f.ownerless.mutex.Unlock()
-	return len(f.ownerless.byID)
+func (c *Coordinator) CountDamagedTenants() int {
+	c.ownerless.mutex.Lock()
+	defer c.ownerless.mutex.Unlock()
+	return len(c.ownerless.byID)
 }
 
 // ListDamagedTenants returns the sorted names of the live ones of those tenants, by the node that owned them.
-func (f *Failover) ListDamagedTenants() map[string][]string {
-	f.ownerless.mutex.Lock()
-	defer f.ownerless.mutex.Unlock()
+func (c *Coordinator) ListDamagedTenants() map[string][]string {
+	c.ownerless.mutex.Lock()
+	defer c.ownerless.mutex.Unlock()
 	namesByNode := map[string][]string{}
-	for _, tenant := range f.ownerless.byID {
+	for _, tenant := range c.ownerless.byID {
 		if !tenant.isDeleted {
 			namesByNode[tenant.stream.Node] = append(namesByNode[tenant.stream.Node], tenant.name)
 		}

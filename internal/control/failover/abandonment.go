@@ -1,4 +1,4 @@
-package cluster
+package failover
 
 import (
 	"context"
@@ -10,6 +10,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/progress"
+	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/log/stream"
 )
@@ -29,30 +30,30 @@ const (
 )
 
 // GetRestartTimeout returns how long a node that has stopped cleanly keeps its tenants.
-func (f *Failover) GetRestartTimeout() time.Duration {
-	return max(f.FailoverTimeout, restartSuspectTimeouts*f.SuspectTimeout)
+func (c *Coordinator) GetRestartTimeout() time.Duration {
+	return max(c.FailoverTimeout, restartSuspectTimeouts*c.SuspectTimeout)
 }
 
 // HandleSeal fails the stream over unless its owner reopens it in time. silentSince is the time of the
 // last message of an owner that has failed. It is zero if the owner may have stopped cleanly.
-func (f *Failover) HandleSeal(ctx context.Context, id chain.StreamID, epoch uint64, silentSince time.Time) {
-	restartDeadline := time.Now().Add(f.GetRestartTimeout())
+func (c *Coordinator) HandleSeal(ctx context.Context, id chain.StreamID, epoch uint64, silentSince time.Time) {
+	restartDeadline := time.Now().Add(c.GetRestartTimeout())
 	deadline := restartDeadline
 	if !silentSince.IsZero() {
-		deadline = silentSince.Add(f.FailoverTimeout)
+		deadline = silentSince.Add(c.FailoverTimeout)
 	}
 	replicaIndexes := make(chan int, 1)
 	go func() {
-		index, _ := stream.ReadIndex(ctx, f.Membership.store, id) // After an error it lists no replica.
+		index, _ := stream.ReadIndex(ctx, c.Store, id) // After an error it lists no replica.
 		replicaIndex := -1
 		if index.Epoch == epoch {
-			replicaIndex = slices.Index(index.Replicas, f.Membership.nodeID)
+			replicaIndex = slices.Index(index.Replicas, c.Members.Self().Node)
 		}
-		if replicaIndexes <- replicaIndex; replicaIndex == 0 && !silentSince.IsZero() && f.Prepare != nil {
-			f.Prepare(ctx, id, &index)
+		if replicaIndexes <- replicaIndex; replicaIndex == 0 && !silentSince.IsZero() && c.Prepare != nil {
+			c.Prepare(ctx, id, &index)
 		}
 	}()
-	owner := &ownerWait{failover: f, id: id, epoch: epoch}
+	owner := &ownerWait{coordinator: c, id: id, epoch: epoch}
 	if owner.waitForReopening(ctx, deadline) {
 		return
 	}
@@ -65,17 +66,17 @@ func (f *Failover) HandleSeal(ctx context.Context, id chain.StreamID, epoch uint
 		if owner.waitForReopening(ctx, deadline) {
 			return
 		}
-		if index, err := stream.ReadIndex(ctx, f.Membership.store, id); err == nil && index.State == pack.StateAbandoned {
+		if index, err := stream.ReadIndex(ctx, c.Store, id); err == nil && index.State == pack.StateAbandoned {
 			contextutil.Sleep(ctx, secondaryClaimDelay)
 		}
 	}
 	// After a store error the wait starts again: the owner needs the store to restart.
-	for f.abandonStream(ctx, id, epoch) != nil {
+	for c.abandonStream(ctx, id, epoch) != nil {
 		owner.hasSeenOutage = true
-		delay := max(f.FailoverTimeout, time.Second)
+		delay := max(c.FailoverTimeout, time.Second)
 		// Nodes that start in an outage cannot probe each other, so the owner may be no worse than this node.
-		for !f.Membership.getOwnStatus().Ready && contextutil.Sleep(ctx, watchInterval) {
-			delay = f.GetRestartTimeout()
+		for !c.Members.GetOwnStatus().Ready && contextutil.Sleep(ctx, cluster.WatchInterval) {
+			delay = c.GetRestartTimeout()
 		}
 		if ctx.Err() != nil || owner.waitForReopening(ctx, time.Now().Add(delay)) {
 			return
@@ -85,9 +86,9 @@ func (f *Failover) HandleSeal(ctx context.Context, id chain.StreamID, epoch uint
 
 // ownerWait is the wait for the owner of a sealed epoch.
 type ownerWait struct {
-	failover *Failover
-	id       chain.StreamID
-	epoch    uint64
+	coordinator *Coordinator
+	id          chain.StreamID
+	epoch       uint64
 	// hasSeenOutage is set once this node has lacked the store too. The owner may notice its return later.
 	hasSeenOutage   bool
 	lacksStoreSince time.Time
@@ -96,36 +97,36 @@ type ownerWait struct {
 // waitForReopening probes the owner until deadline, which each answer of a starting owner extends.
 // It reports whether the owner has opened a later epoch.
 func (w *ownerWait) waitForReopening(ctx context.Context, deadline time.Time) bool {
-	f := w.failover
-	for limit := time.Now().Add(maxRestartTimeouts * f.GetRestartTimeout()); ctx.Err() == nil; {
-		timeout := min(max(time.Until(deadline), watchInterval), probeTimeout)
-		status, err := f.Membership.sendProbe(ctx, w.id.Node, timeout)
+	c := w.coordinator
+	for limit := time.Now().Add(maxRestartTimeouts * c.GetRestartTimeout()); ctx.Err() == nil; {
+		timeout := min(max(time.Until(deadline), cluster.WatchInterval), cluster.ProbeTimeout)
+		status, err := c.Members.SendProbe(ctx, w.id.Node, timeout)
 		if status.Record.StreamNumber > w.id.Number || status.Failed && !w.hasSeenOutage {
 			return false
 		}
 		if status.Ready {
-			if index, err := stream.ReadIndex(ctx, f.Membership.store, w.id); err == nil && index.Epoch > w.epoch {
+			if index, err := stream.ReadIndex(ctx, c.Store, w.id); err == nil && index.Epoch > w.epoch {
 				return true
 			}
 		}
-		if err == nil && f.Membership.getOwnStatus().LacksStore {
+		if err == nil && c.Members.GetOwnStatus().LacksStore {
 			// The owner's time to start begins once the store is back.
-			w.hasSeenOutage, limit = true, time.Now().Add(maxRestartTimeouts*f.GetRestartTimeout())
+			w.hasSeenOutage, limit = true, time.Now().Add(maxRestartTimeouts*c.GetRestartTimeout())
 		}
-		if err == nil && time.Until(deadline) < f.FailoverTimeout && w.mayStart(ctx, status) {
-			deadline = time.Now().Add(f.FailoverTimeout)
+		if err == nil && time.Until(deadline) < c.FailoverTimeout && w.mayStart(ctx, status) {
+			deadline = time.Now().Add(c.FailoverTimeout)
 		}
 		remaining := min(time.Until(deadline), time.Until(limit))
 		if remaining <= 0 {
 			return false
 		}
-		contextutil.Sleep(ctx, min(remaining, watchInterval))
+		contextutil.Sleep(ctx, min(remaining, cluster.WatchInterval))
 	}
 	return false
 }
 
 // mayStart is false if the owner has failed, or has for FailoverTimeout lacked a store that this node reaches.
-func (w *ownerWait) mayStart(ctx context.Context, status Status) bool {
+func (w *ownerWait) mayStart(ctx context.Context, status cluster.Status) bool {
 	if !status.LacksStore || w.hasSeenOutage {
 		w.lacksStoreSince = time.Time{}
 		return !status.Failed
@@ -133,40 +134,40 @@ func (w *ownerWait) mayStart(ctx context.Context, status Status) bool {
 	if w.lacksStoreSince.IsZero() {
 		w.lacksStoreSince = time.Now()
 	}
-	w.hasSeenOutage = !w.failover.Membership.isStoreReadable(ctx, probeTimeout)
-	return w.hasSeenOutage || time.Since(w.lacksStoreSince) < w.failover.FailoverTimeout
+	w.hasSeenOutage = !w.coordinator.Members.IsStoreReadable(ctx, cluster.ProbeTimeout)
+	return w.hasSeenOutage || time.Since(w.lacksStoreSince) < w.coordinator.FailoverTimeout
 }
 
 // ReleaseStream abandons this node's own stream after its sealed epoch, and gives the tenants
 // to other nodes. It waits for them for a bounded time, since this node would otherwise claim them back.
-func (f *Failover) ReleaseStream(ctx context.Context, id chain.StreamID, epoch uint64) error {
-	if err := stream.Abandon(ctx, f.Membership.store, id, epoch); err != nil {
+func (c *Coordinator) ReleaseStream(ctx context.Context, id chain.StreamID, epoch uint64) error {
+	if err := stream.Abandon(ctx, c.Store, id, epoch); err != nil {
 		return err
 	}
-	f.count.Add(1)
-	attemptCtx, cancel := context.WithTimeout(ctx, maxRestartTimeouts*f.GetRestartTimeout())
+	c.count.Add(1)
+	attemptCtx, cancel := context.WithTimeout(ctx, maxRestartTimeouts*c.GetRestartTimeout())
 	defer cancel()
-	_ = f.reassignTenants(attemptCtx, id) // AdoptStreams repeats it, and logs its errors.
-	f.AdoptStreams(ctx, id)
+	_ = c.reassignTenants(attemptCtx, id) // AdoptStreams repeats it, and logs its errors.
+	c.AdoptStreams(ctx, id)
 	return nil
 }
 
-func (f *Failover) abandonStream(ctx context.Context, id chain.StreamID, epoch uint64) error {
+func (c *Coordinator) abandonStream(ctx context.Context, id chain.StreamID, epoch uint64) error {
 	attemptCtx, cancel := progress.WithStallTimeout(ctx, abandonTimeout)
 	defer cancel()
-	if f.CheckStoreIsActive != nil {
-		if err := f.CheckStoreIsActive(); err != nil {
+	if c.CheckStoreIsActive != nil {
+		if err := c.CheckStoreIsActive(); err != nil {
 			return err
 		}
 	}
-	switch err := stream.Abandon(attemptCtx, f.Membership.store, id, epoch); {
+	switch err := stream.Abandon(attemptCtx, c.Store, id, epoch); {
 	case errors.Is(err, stream.ErrReopened):
 		return nil
 	case err != nil:
 		return err
 	}
 	slog.Warn("failing over the tenants of a stream", "stream", id, "epoch", epoch)
-	f.count.Add(1)
-	f.AdoptStreams(ctx, id)
+	c.count.Add(1)
+	c.AdoptStreams(ctx, id)
 	return nil
 }

@@ -1,4 +1,4 @@
-package cluster
+package failover
 
 import (
 	"context"
@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/peer"
 )
 
@@ -57,25 +58,25 @@ func (t *claimerTable) listClaimers(_ context.Context, node string) (result clai
 	return result, nil
 }
 
-// findClaimer returns the node that is known to have claimed tenant from node. It does not block.
+// FindClaimer returns the node that is known to have claimed tenant from node. It does not block.
 // If there is none, it asks the log replicas of node for the next call.
-func (m *Membership) findClaimer(node string, tenant chain.TenantID) (claimer peer.Address, found bool) {
-	m.claimers.updateNode(node, func(failed *failedNode) {
+func (r *Reassigner) FindClaimer(node string, tenant chain.TenantID) (claimer peer.Address, found bool) {
+	r.claimers.updateNode(node, func(failed *failedNode) {
 		if claimer, found = failed.claimers[tenant]; !found && time.Since(failed.polledAt) >= claimerPollInterval {
 			failed.polledAt = time.Now()
-			m.startClaimerPolls(node)
+			r.startClaimerPolls(node)
 		}
 	})
 	return claimer, found
 }
 
-func (m *Membership) startClaimerPolls(node string) {
-	for _, replica := range m.getMember(node).lastReady.replicas {
+func (r *Reassigner) startClaimerPolls(node string) {
+	for _, replica := range r.members.GetMember(node).LastReady.Replicas {
 		go func() {
-			ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
+			ctx, cancel := context.WithTimeout(context.Background(), cluster.ProbeTimeout)
 			defer cancel()
-			listed, _ := Call(ctx, m, replica, listClaimersMethod, node) // The manifests are read later.
-			m.claimers.addClaimers(node, listed)
+			listed, _ := cluster.Call(ctx, r.members, replica, listClaimersMethod, node) // The manifests are read later.
+			r.claimers.addClaimers(node, listed)
 		}()
 	}
 }

@@ -1,0 +1,130 @@
+package failover
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/cluster"
+	"bilberry.dev/bilberry/internal/control/ownership"
+	"bilberry.dev/bilberry/internal/control/peer"
+	"bilberry.dev/bilberry/internal/control/placement"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+)
+
+// ClaimMethod asks a node to take over a tenant whose stream is abandoned. It
+// succeeds once the tenant's manifest names no abandoned stream.
+const ClaimMethod peer.Method[ClaimRequest, struct{}] = "claim"
+
+// ClaimRequest names a tenant of the abandoned Stream.
+type ClaimRequest struct {
+	Tenant            chain.TenantID     `json:"tenant"`
+	Stream            chain.StreamID     `json:"stream"`
+	LossAuthorization *LossAuthorization `json:"loss_consent,omitempty"`
+}
+
+// LossAuthorization is an operator's permission to claim a tenant from one owner, even if its backup is too
+// damaged to restore its database. A request may arrive late, when a later owner has the only database.
+type LossAuthorization struct {
+	Stream         chain.StreamID `json:"stream"`
+	OwnershipEpoch uint64         `json:"ownership_epoch"`
+}
+
+// AcceptsLossOf reports whether the request gives up the database that owner may have.
+func (r ClaimRequest) AcceptsLossOf(owner manifest.Ownership) bool {
+	return r.LossAuthorization != nil && *r.LossAuthorization == LossAuthorization{Stream: owner.Stream, OwnershipEpoch: owner.Epoch}
+}
+
+// Peers is what a Reassigner needs of cluster.Membership.
+type Peers interface {
+	cluster.Caller
+	Self() cluster.Record
+	GetMember(node string) cluster.Member
+}
+
+// Placer is what a Reassigner needs of placement.Policy.
+type Placer interface {
+	ChooseClaimer(ctx context.Context, tenant chain.TenantID, preferred string, excluded []string) (cluster.Record, error)
+}
+
+// Reassigner asks nodes to claim the tenants of abandoned streams, and remembers which have.
+type Reassigner struct {
+	store    objectstore.Store
+	members  Peers
+	placer   Placer
+	claimers claimerTable
+}
+
+// NewReassigner returns a Reassigner that knows no claimer.
+func NewReassigner(store objectstore.Store, members Peers, placer Placer) *Reassigner {
+	return &Reassigner{store: store, members: members, placer: placer, claimers: claimerTable{byNode: map[string]*failedNode{}}}
+}
+
+// HandlePeers answers the Reassigners of other nodes.
+func (r *Reassigner) HandlePeers(server *peer.Server) {
+	listClaimersMethod.Handle(server, r.claimers.listClaimers)
+}
+
+// ClaimDamagedTenant gives an owner to a result of ownership.ListUnclaimedTenants, even if its database cannot be restored.
+func (r *Reassigner) ClaimDamagedTenant(ctx context.Context, unclaimed *manifest.Manifest) error {
+	owner := unclaimed.Owner
+	authorization := &LossAuthorization{Stream: owner.Stream, OwnershipEpoch: owner.Epoch}
+	return r.ReassignTenant(ctx, ClaimRequest{Tenant: unclaimed.Tenant, Stream: owner.Stream, LossAuthorization: authorization})
+}
+
+// ReassignUnclaimedTenants gives owners to the tenants that still name an abandoned stream of this node.
+func (r *Reassigner) ReassignUnclaimedTenants(ctx context.Context) error {
+	manifests, err := ownership.ListUnclaimedTenants(ctx, r.store, r.members.Self().Stream())
+	if err != nil {
+		return err
+	}
+	var group errgroup.Group
+	group.SetLimit(claimConcurrency)
+	for _, unclaimed := range slices.DeleteFunc(manifests, (*manifest.Manifest).IsTombstone) {
+		group.Go(func() error {
+			previous := unclaimed.Owner.Stream
+			if err := r.ReassignTenant(ctx, ClaimRequest{Tenant: unclaimed.Tenant, Stream: previous}); err != nil {
+				return fmt.Errorf("tenant %q still belongs to the abandoned stream %s: %w", unclaimed.Name, previous, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// ReassignTenant finds an owner for the tenant of request if its manifest names the request's stream.
+func (r *Reassigner) ReassignTenant(ctx context.Context, request ClaimRequest) error {
+	var standby string
+	if current, err := catalog.ReadManifest(ctx, r.store, request.Tenant); err == nil {
+		if len(current.Degraded) == 0 && current.Manifest.Owner.Stream != request.Stream {
+			return nil
+		}
+		standby = current.Manifest.Standby
+	}
+	// A node can accept tenants and still fail to store this one, so a failed claim tries another node.
+	var failedNodes []string
+	var claimErr error
+	for range placement.SampleSize {
+		target, err := r.placer.ChooseClaimer(ctx, request.Tenant, standby, failedNodes)
+		if err != nil {
+			return cmp.Or(claimErr, err)
+		}
+		_, claimErr = cluster.Call(ctx, r.members, target.Node, ClaimMethod, request)
+		if claimErr == nil {
+			r.claimers.addClaimers(request.Stream.Node, claimers{request.Tenant: target.Address})
+		}
+		// Every node meets the same damage.
+		if claimErr == nil || failure.IsDamage(claimErr) || ctx.Err() != nil {
+			break
+		}
+		failedNodes = append(failedNodes, target.Node)
+	}
+	return claimErr
+}
