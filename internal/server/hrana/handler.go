@@ -129,6 +129,9 @@ func (h *requestHandler) runRequest(ctx context.Context, request *streamRequest)
 	}
 	switch request.kind {
 	case "execute":
+		if h.isPrefetchUseful() {
+			h.prefetchWrites(ctx, []batchStep{{statement: request.statement}})
+		}
 		_, err := h.runStatement(ctx, &request.statement)
 		return err
 	case "batch":
@@ -245,6 +248,9 @@ type stepFailure struct {
 func (h *requestHandler) runSteps(
 	ctx context.Context, steps []batchStep, onNoResult func(index int, err error),
 ) (txid chain.Txid, replacement *stepFailure) {
+	if h.isPrefetchUseful() {
+		h.prefetchWrites(ctx, steps)
+	}
 	outcomes, hasCommitted := make([]stepOutcome, len(steps)), false
 	var firstRetryable *stepFailure
 	for index := range steps {

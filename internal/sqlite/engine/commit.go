@@ -48,6 +48,9 @@ func (f *mainFile) WriteAt(image []byte, offset int64) (int, error) {
 		return 0, sqlite3.IOERR
 	}
 	defer f.files.watchdog.unlockHeap()
+	if f.isSpeculative {
+		return f.discardWrite(image, offset)
+	}
 	if f.transaction == nil || len(image) != f.pageSize || offset%int64(f.pageSize) != 0 {
 		return 0, f.files.recordError(fmt.Errorf("unexpected write of %d bytes at offset %d", len(image), offset))
 	}

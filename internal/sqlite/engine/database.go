@@ -115,6 +115,7 @@ type Database struct {
 
 	foreignKeysPragma sharedPragma
 	isMigratingMath   atomic.Bool
+	speculator        speculator
 	legacyIndexes     legacyIndexChecker
 
 	// writerSlot is a FIFO semaphore in front of the store's write lock. It is
@@ -146,6 +147,7 @@ func Open(store *pagestore.Store, options Options) *Database {
 		readWriteClass: newAccessClass(options, false),
 		readOnlyClass:  newAccessClass(options, true),
 	}
+	d.speculator.permits = make(chan struct{}, max(options.Limits.MaxConnections/2, 1))
 	options.HeapBudget.addPool(&d.pool)
 	return d
 }

@@ -37,6 +37,9 @@ type mainFile struct {
 	pageCount   uint32     // includes the transaction's writes
 	transaction *pagestore.Transaction
 	writeState
+	// A speculation has no transaction, and only records the pages that it writes.
+	isSpeculative  bool
+	discardedPages []uint32
 
 	// SQLite validates its page cache by the header's change counter, which an
 	// external transaction or a discarded commit can repeat. The txid cannot repeat.
@@ -103,7 +106,7 @@ func (f *mainFile) Lock(level vfs.LockLevel) error {
 	if err := f.checkView(); err != nil {
 		return err
 	}
-	if level >= vfs.LOCK_RESERVED && f.transaction == nil {
+	if level >= vfs.LOCK_RESERVED && f.transaction == nil && !f.isSpeculative {
 		if err := f.lockForWrite(); err != nil {
 			_ = f.files.recordError(err)
 			return sqlite3.BUSY // unlike an I/O error, it leaves the transaction open
@@ -132,8 +135,14 @@ func (f *mainFile) Close() error {
 func (f *mainFile) Size() (int64, error) { return f.getByteCount(), nil }
 
 func (f *mainFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if f.isSpeculative && len(f.discardedPages) > 0 {
+		return 0, f.recordReadError(errSpeculationEnded)
+	}
 	task := f.files.getTask()
 	if f.database.store.IsAbsent(uint32(offset/int64(f.pageSize)) + 1) {
+		if f.isSpeculative || f.transaction != nil {
+			f.database.speculator.warmCount.Store(0)
+		}
 		defer task.Poll()
 		return f.readAbsent(buffer, offset)
 	}

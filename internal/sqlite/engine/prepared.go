@@ -228,19 +228,25 @@ func (c *connection) run(output RowWriter) error {
 	return err
 }
 
-// finishStatement frees the current statement's arguments, and the statement unless it is cached.
-func (c *connection) finishStatement(hasKeptChanges bool) {
+// releaseStatement frees the current statement's arguments, and the statement unless it is cached.
+func (c *connection) releaseStatement() {
 	if statement := c.current; statement != nil && statement.isCached {
 		_ = statement.sqlite.ClearBindings() // cannot fail
 		statement.hasUndefinedEffect = false
 	} else if statement != nil {
 		finalizeStatement(statement.sqlite)
 	}
+	c.current = nil
+}
+
+// finishStatement follows each statement of a client.
+func (c *connection) finishStatement(hasKeptChanges bool) {
+	c.releaseStatement()
 	c.sqlite.SetInterrupt(context.Background())
 	c.files.watchdog.recordStackUse()
 	c.restoreHiddenIndexes()
 	c.isolateState(hasKeptChanges)
-	c.current, c.files.cause, c.commitError = nil, nil, nil
+	c.files.cause, c.commitError = nil, nil
 	c.files.main.hasFailedRead = false
 	c.files.main.unpinView()
 }

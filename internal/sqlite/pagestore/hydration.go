@@ -139,7 +139,22 @@ func (t *Transaction) fetchChangedPages(ctx context.Context) error {
 
 // fetchRuns makes runs present. It reads in parallel, because SQLite overwrites free pages without reading them.
 func (t *Transaction) fetchRuns(ctx context.Context, runs []pageRun) error {
-	s := t.store
+	return t.store.fetchRuns(ctx, runs, func(pages block) error {
+		if t.isReplay {
+			return t.store.keepPages(pages) // Refusing a durable transaction would only keep the database from opening.
+		}
+		return t.store.keepIfSpace(pages, choosePriority(0, t.isDeleting))
+	})
+}
+
+// PrefetchPages makes pages present, as a read of each would. It sorts pages.
+func (s *Store) PrefetchPages(ctx context.Context, pages []uint32) error {
+	slices.Sort(pages)
+	runs := slices.Collect(groupRuns(slices.Values(slices.Compact(pages)), runBytes/s.pageSize))
+	return s.fetchRuns(ctx, runs, func(pages block) error { return s.keepIfSpace(pages, resource.Normal) })
+}
+
+func (s *Store) fetchRuns(ctx context.Context, runs []pageRun, keep func(block) error) error {
 	runs = slices.DeleteFunc(runs, func(run pageRun) bool { return len(s.listAbsentRuns(run)) == 0 })
 	if len(runs) == 0 {
 		return nil
@@ -149,10 +164,8 @@ func (t *Transaction) fetchRuns(ctx context.Context, runs []pageRun) error {
 			pages := blockPool.Get().(*block)
 			defer blockPool.Put(pages)
 			return s.fetchAbsentPages(ctx, run, pages, func() error {
-				if pages.computeHashes(); t.isReplay {
-					return s.keepPages(*pages) // Refusing a durable transaction would only keep the database from opening.
-				}
-				return s.keepIfSpace(*pages, choosePriority(0, t.isDeleting))
+				pages.computeHashes()
+				return keep(*pages)
 			})
 		})
 }
