@@ -11,7 +11,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/control/config"
-	"bilberry.dev/bilberry/internal/server/node"
+	"bilberry.dev/bilberry/internal/control/storeguard"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/tools/doctor"
 )
@@ -72,7 +72,7 @@ func checkNodeConfiguration(command *cobra.Command, path string) []doctor.Check 
 	if !storeChecks[0].OK { // The store cannot be reached.
 		return checks
 	}
-	err = node.CheckDataDirectory(command.Context(), settings, store)
+	err = storeguard.CheckDataDirectory(command.Context(), settings, store)
 	return append(checks, doctor.NewCheck("data_dir", err, "is unused, or belongs to this node and store"))
 }
 

@@ -21,6 +21,15 @@ var destructiveCall = regexp.MustCompile(`(?i:fs|files|disk|os)\.Remove$|` +
 	`\.(RemoveAll|Rename|RemoveTenant|TruncateAt|Replay|Renumber)$|` +
 	`^(vfs\.(ReplaceFile|WriteFile)|pagestore\.(Open|Install.*)|os\.O_TRUNC)$`)
 
+// ownFileCalls lists the calls with which a node replaces files of its own, none of which holds a tenant's data.
+var ownFileCalls = map[string][]string{
+	"datadir/binding.go":        {"vfs.WriteFile", "b.files.Rename"},
+	"datadir/identity.go":       {"files.RemoveAll"},
+	"datadir/reserve_file.go":   {"files.RemoveAll"},
+	"faults/sync_probe.go":      {"vfs.WriteFile"},
+	"faults/unstable_starts.go": {"vfs.WriteFile", "s.files.RemoveAll"},
+}
+
 func TestOnlyPackageLocalcopyDeletesATenantsFiles(t *testing.T) {
 	paths, err := filepath.Glob("../../internal/control/*/*.go")
 	require.NoError(t, err)
@@ -41,6 +50,7 @@ func TestOnlyPackageLocalcopyDeletesATenantsFiles(t *testing.T) {
 				ownCallCount++
 			case filepath.Base(path) == "temporary_file.go" && selector.Sel.Name == "Remove":
 				// It removes a file in tmp/ that it has named itself.
+			case slices.Contains(ownFileCalls[file.Name.Name+"/"+filepath.Base(path)], types.ExprString(selector)):
 			default:
 				assert.Failf(t, "destructive call outside localcopy", "%s uses %s", path, types.ExprString(selector))
 			}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"bilberry.dev/bilberry/internal/control/datadir"
 	"bilberry.dev/bilberry/internal/store/clusterrecord"
 	"bilberry.dev/bilberry/internal/store/register"
 )
@@ -17,11 +18,11 @@ func TestUpgradeNamesTheRemedyForARecordThatAnEarlierReleaseHasMoved(t *testing.
 	node.revertToFormat4()
 	setStore(network.copyStore(node.store), "moved", node)
 	// Release 0.4 ignores the record, serves the copy, and saves its URL.
-	path := filepath.Join(node.settings.DataDir, bindingFileName)
-	state, err := decodeBindingState(node.readDisk()[path])
+	path := filepath.Join(node.settings.DataDir, datadir.BindingFileName)
+	state, err := datadir.DecodeState(node.readDisk()[path])
 	require.NoError(t, err)
 	state.StoreURL = node.settings.StoreURL
-	content, err := encodeBindingState(state)
+	content, err := datadir.EncodeState(state)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(path, content, 0o600))
 

@@ -10,6 +10,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/control/datadir"
 	"bilberry.dev/bilberry/internal/control/storemove"
 	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/tools/emulator"
@@ -37,7 +38,7 @@ func TestRemovedNodeWithADamagedBindingRefusesTheFormerBucketDespiteStaleListing
 
 	require.NoError(t, source.SetFaults(1, emulator.Rule{Fault: emulator.FaultStaleListing, DelayMilliseconds: 600_000}))
 	removed.requireRefusal(source, "the bucket is retired")
-	require.NoError(t, os.Truncate(filepath.Join(removed.settings.DataDir, bindingFileName), 0))
+	require.NoError(t, os.Truncate(filepath.Join(removed.settings.DataDir, datadir.BindingFileName), 0))
 	removed.requireRefusal(source, "the bucket is retired")
 }
 

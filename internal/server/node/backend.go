@@ -7,6 +7,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/control/acceptloss"
 	"bilberry.dev/bilberry/internal/control/fork"
 	"bilberry.dev/bilberry/internal/control/ownercall"
 	"bilberry.dev/bilberry/internal/control/peer"
@@ -17,7 +18,6 @@ import (
 )
 
 const (
-	readConcurrency  = 64
 	positionsTimeout = time.Second
 	joinTimeout      = 2 * time.Second
 )
@@ -32,15 +32,15 @@ type apiTenant struct {
 }
 
 func (t apiTenant) UpdateTokens(ctx context.Context, update func(*manifest.Tokens) error) error {
-	return t.node.secureChange(ctx, t.Tenant.UpdateTokens(ctx, update))
+	return t.node.advanceMarksAfterChange(ctx, t.Tenant.UpdateTokens(ctx, update))
 }
 
 func (t apiTenant) UpdateSettings(ctx context.Context, retention time.Duration, doubleQuotedStrings *bool) error {
-	return t.node.secureChange(ctx, t.Tenant.UpdateSettings(ctx, retention, doubleQuotedStrings))
+	return t.node.advanceMarksAfterChange(ctx, t.Tenant.UpdateSettings(ctx, retention, doubleQuotedStrings))
 }
 
 func (t apiTenant) Delete(ctx context.Context) error {
-	return t.node.secureChange(ctx, t.Tenant.Delete(ctx))
+	return t.node.advanceMarksAfterChange(ctx, t.Tenant.Delete(ctx))
 }
 
 func (t apiTenant) Move(ctx context.Context, node string) error { return t.Place(ctx, node) }
@@ -49,7 +49,7 @@ func (t apiTenant) Export(ctx context.Context) (api.View, error) { return t.Tena
 
 func (b backend) Route(ctx context.Context, name string, refresh bool) (api.Route, error) {
 	if current := b.current.Load(); current != nil {
-		if local := current.tenants.FindByName(name); local != nil {
+		if local := current.Tenants.FindByName(name); local != nil {
 			return api.Route{Local: apiTenant{local, b.node}}, nil
 		}
 	}
@@ -73,12 +73,12 @@ func (b backend) Route(ctx context.Context, name string, refresh bool) (api.Rout
 
 // waitUntilJoined keeps a node that may have been given the wrong store from answering with its content.
 func (b backend) waitUntilJoined(ctx context.Context) error {
-	if b.storeGate.isOpen() {
+	if b.storeGate.IsOpen() {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
-	if b.storeGate.waitUntilOpen(ctx) != nil {
+	if b.storeGate.WaitUntilOpen(ctx) != nil {
 		return b.newNotReadyError()
 	}
 	return nil
@@ -164,7 +164,7 @@ func (b backend) Positions() []adminapi.TenantPosition {
 	}
 	ctx, cancel := context.WithTimeout(current.lifetime, positionsTimeout)
 	defer cancel()
-	return current.tenants.ListPositions(ctx)
+	return current.Tenants.ListPositions(ctx)
 }
 
 func (b backend) Drain(ctx context.Context) (adminapi.DrainResult, error) {
@@ -179,4 +179,11 @@ func (b backend) Drain(ctx context.Context) (adminapi.DrainResult, error) {
 		err = b.replication.CheckDiskIsRedundant(ctx, b.mayReplaceReplica)
 	}
 	return adminapi.DrainResult{Node: b.config.NodeID, MovedCount: movedCount}, err
+}
+
+func (b backend) AcceptLoss(ctx context.Context, nodeID string, dryRun bool) (adminapi.AcceptLossResult, error) {
+	acceptor := acceptloss.Acceptor{
+		Store: b.store, FS: b.files, Nodes: b.membership, Claims: b.reassigner, Logs: b.replication,
+	}
+	return acceptor.AcceptLoss(ctx, nodeID, dryRun)
 }

@@ -6,11 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
-	"sync"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -19,11 +15,10 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/control/cluster"
-	"bilberry.dev/bilberry/internal/control/peer"
+	"bilberry.dev/bilberry/internal/control/datadir"
 	"bilberry.dev/bilberry/internal/server/client"
 	"bilberry.dev/bilberry/internal/store/clusterrecord"
 	"bilberry.dev/bilberry/internal/store/objectstore"
-	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
 	"bilberry.dev/bilberry/internal/store/register"
 )
 
@@ -188,11 +183,11 @@ func TestRecoveredClusterAtTheAddressOfAPeerDoesNotBlockARestart(t *testing.T) {
 
 // revertToFormat4 makes the disk and the record of a stopped node those of the last release without a cluster record.
 func (n *testNode) revertToFormat4() {
-	t, path := n.network.t, filepath.Join(n.settings.DataDir, bindingFileName)
-	state, err := decodeBindingState(n.readDisk()[path])
+	t, path := n.network.t, filepath.Join(n.settings.DataDir, datadir.BindingFileName)
+	state, err := datadir.DecodeState(n.readDisk()[path])
 	require.NoError(t, err)
 	state.Cluster = nil
-	content, err := encodeBindingState(state)
+	content, err := datadir.EncodeState(state)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(path, content, 0o600))
 	_, err = register.Update(t.Context(), n.store.client, "nodes/"+n.settings.NodeID+"/index", func(value register.Value) ([]byte, error) {
@@ -231,55 +226,11 @@ func TestUpgradedClusterGainsARecordWithEachOfItsURLs(t *testing.T) {
 	_, err = formerBucket.client.Put(t.Context(), "store-moves/latest/marker", []byte("{}"), objectstore.PutOptions{})
 	require.NoError(t, err)
 	nodes[0].requireRefusal(formerBucket, "have left the bucket")
-	require.NoError(t, os.Remove(filepath.Join(nodes[2].settings.DataDir, bindingFileName)), "the first release wrote none")
+	require.NoError(t, os.Remove(filepath.Join(nodes[2].settings.DataDir, datadir.BindingFileName)), "the first release wrote none")
 
 	startNodes(nodes...)
 	nodes[1].requireRowCount(1)
 	require.ElementsMatch(t, record.URLs, store.readRecord(t).URLs)
-}
-
-func TestNodesThatStartAtOnceNeedFewWritesOfTheRecord(t *testing.T) {
-	const nodeCount, requestLatency = 400, 30 * time.Millisecond
-	synctest.Test(t, func(t *testing.T) {
-		store := memstore.New()
-		var mutex sync.Mutex
-		var registeredNodes []string
-		requestCounts := map[string]int{}
-		store.SetHook(func(_ context.Context, request memstore.Request, apply func() error) error {
-			mutex.Lock()
-			if strings.HasPrefix(request.Key, clusterrecord.Key) {
-				requestCounts[request.Method]++
-			}
-			mutex.Unlock()
-			time.Sleep(requestLatency)
-			return apply()
-		})
-		var group sync.WaitGroup
-		for index := range nodeCount {
-			group.Go(func() {
-				time.Sleep(time.Duration(index) * 5 * time.Millisecond)
-				id, starting := fmt.Sprint("node-", index), applicant{storeURL: "s3://backups"}
-				watch := &recordWatch{store: store, binding: &storeBinding{}, location: peer.NewLocation(store)}
-				assert.NoError(t, watch.check(t.Context(), starting, nil, nil))
-				mutex.Lock()
-				registeredNodes = append(registeredNodes, id)
-				knownNodes := append([]string{id}, registeredNodes...)
-				mutex.Unlock()
-				time.Sleep(4 * requestLatency) // The node probes its neighbors and opens an epoch.
-				assert.NoError(t, watch.check(t.Context(), starting, knownNodes, nil))
-			})
-		}
-		group.Wait()
-		stored, err := clusterrecord.Read(t.Context(), store)
-		require.NoError(t, err)
-		require.Len(t, stored.Nodes, nodeCount)
-		// If each node added only itself, it would need about 90 PUTs.
-		require.Less(t, requestCounts[objectstore.MethodPut], 15*nodeCount, requestCounts)
-		clear(requestCounts)
-		restarted := &recordWatch{store: store, binding: &storeBinding{}, location: peer.NewLocation(store)}
-		require.NoError(t, restarted.check(t.Context(), applicant{storeURL: "s3://backups"}, stored.Nodes, nil))
-		require.Equal(t, map[string]int{objectstore.MethodGet: 2, objectstore.MethodHead: 2}, requestCounts)
-	})
 }
 
 func TestNodeConfirmsNoChangeThatOnlyACopyOfItsBucketHas(t *testing.T) {

@@ -7,13 +7,14 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/storeguard"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
 )
 
 func TestFenceLetsNoReplicaDiscardItsLog(t *testing.T) {
-	replica, id := &node{storeGate: newStoreGate(memstore.New())}, chain.NewTenantID()
-	replica.storeGate.open()
+	replica, id := &node{storeGate: storeguard.NewGate(memstore.New())}, chain.NewTenantID()
+	replica.storeGate.Open()
 	_, err := catalog.FenceManifest(t.Context(), replica.storeGate, id, chain.Now())
 	require.NoError(t, err)
 

@@ -8,23 +8,23 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/progress"
+	"bilberry.dev/bilberry/internal/control/storeguard"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/log/stream"
-	"bilberry.dev/bilberry/internal/store/clusterrecord"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
 // waitForActiveRecord returns once the cluster record does not refuse this joined node, ctx ends or the refusal is permanent.
-// No incarnation runs meanwhile. last is the one that has ended, or nil.
-func (n *node) waitForActiveRecord(ctx context.Context, last *incarnation) error {
+// No epoch runs meanwhile. last is the one that has ended, or nil.
+func (n *node) waitForActiveRecord(ctx context.Context, last *runningEpoch) error {
 	for isSealed := false; ; {
-		refused := n.record.refusal.Load()
+		refused := n.record.GetRefusal()
 		switch {
 		case refused == nil:
 			return nil
-		case refused.isPermanent:
+		case storeguard.IsPermanentRefusal(refused):
 			return refused
-		case refused.state != clusterrecord.StateFrozen || isSealed:
+		case !storeguard.IsFrozen(refused) || isSealed:
 			n.reportStartupProblem(refused)
 		default:
 			err := n.sealForPromotion(ctx, last)
@@ -33,15 +33,15 @@ func (n *node) waitForActiveRecord(ctx context.Context, last *incarnation) error
 			}
 			n.reportStartupProblem(errors.Join(refused, err))
 		}
-		if !contextutil.Sleep(ctx, refusalPollInterval) {
+		if !contextutil.Sleep(ctx, storeguard.RefusalPollInterval) {
 			return nil
 		}
-		_ = n.checkClusterRecord(ctx) // An inconclusive check keeps the refusal.
+		_ = n.record.CheckRecord(ctx) // An inconclusive check keeps the refusal.
 	}
 }
 
 // sealForPromotion publishes the node's log. Its stop marker then tells `store promote` that the node changes no more manifests.
-func (n *node) sealForPromotion(ctx context.Context, last *incarnation) error {
+func (n *node) sealForPromotion(ctx context.Context, last *runningEpoch) error {
 	ctx, cancel := progress.WithStallTimeout(ctx, sealTimeout)
 	defer cancel()
 	self := n.membership.Self()
@@ -58,9 +58,9 @@ func (n *node) sealForPromotion(ctx context.Context, last *incarnation) error {
 	if err != nil {
 		return err
 	}
-	if n.isLastEpoch(last) && last.writer.Epoch() == index.Epoch {
-		n.saveSealedBinding(ctx, last.writer)
-		if n.binding.getState().Stream.HasStopMarker {
+	if n.isLastEpoch(last) && last.Writer.Epoch() == index.Epoch {
+		n.saveSealedBinding(ctx, last.Writer)
+		if n.binding.GetState().Stream.HasStopMarker {
 			return nil
 		}
 	}
@@ -71,12 +71,12 @@ func (n *node) sealForPromotion(ctx context.Context, last *incarnation) error {
 // this read sees the promotion. It waits for the store, since giving up leaves an open epoch that needs a recovery.
 func (n *node) confirmEpoch(ctx context.Context, id chain.StreamID) error {
 	err := n.retryStartupStep(ctx, func(ctx context.Context) error {
-		if err := n.checkClusterRecord(ctx); n.record.getRefusal() == nil {
+		if err := n.record.CheckRecord(ctx); n.record.GetRefusal() == nil {
 			return err
 		}
 		return nil
 	})
-	if err = errors.Join(err, ctx.Err(), n.record.getRefusal()); err != nil {
+	if err = errors.Join(err, ctx.Err(), n.record.GetRefusal()); err != nil {
 		return fmt.Errorf("confirm the new epoch of stream %s: %w", id, err)
 	}
 	return nil

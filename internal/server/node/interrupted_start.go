@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
-	"slices"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
@@ -14,9 +12,9 @@ import (
 )
 
 // sealRemainingLog ends a stop. A node that was not serving may have the unsealed log of an earlier
-// incarnation, and exit code 0 tells an operator that the store holds every commit.
+// epoch, and exit code 0 tells an operator that the store holds every commit.
 func (n *node) sealRemainingLog(ctx context.Context) error {
-	position, isFound, err := n.binding.findUnsealedLog()
+	position, isFound, err := n.binding.FindUnsealedLog()
 	if err == nil && isFound {
 		ctx, cancel := progress.WithStallTimeout(ctx, sealTimeout)
 		defer cancel()
@@ -40,7 +38,7 @@ func newUnpublishedLogError(cause error) error {
 func (n *node) sealEarlierEpoch(ctx context.Context, id chain.StreamID, epoch uint64) error {
 	stored, err := n.membership.ReadOwnRecord(ctx)
 	if err == nil {
-		err = n.binding.checkStore(ctx, n.store, stored)
+		err = n.binding.CheckStore(ctx, n.store, stored)
 	}
 	if err != nil {
 		return err
@@ -48,7 +46,7 @@ func (n *node) sealEarlierEpoch(ctx context.Context, id chain.StreamID, epoch ui
 	if index, err := stream.ReadIndex(ctx, n.store, id); err != nil || index.IsSealed(epoch) {
 		return err
 	}
-	if !n.storeGate.isOpen() {
+	if !n.storeGate.IsOpen() {
 		return errors.New("the node has not joined its cluster: " + *n.startupProblem.Load())
 	}
 	if err := n.membership.CheckNodeIDIsFree(ctx, stored); err != nil {
@@ -59,25 +57,4 @@ func (n *node) sealEarlierEpoch(ctx context.Context, id chain.StreamID, epoch ui
 	}
 	_, err = n.replication.Recover(ctx, id, false)
 	return err
-}
-
-// findUnsealedLog returns the epoch of the newest own log that has files, unless a clean stop has recorded its seal.
-func (b *storeBinding) findUnsealedLog() (position streamPosition, isFound bool, err error) {
-	names, err := b.listDirectory("log")
-	if err != nil {
-		return position, false, err
-	}
-	for _, name := range slices.Backward(names) {
-		if _, err := fmt.Sscanf(name, "%d-%d", &position.Number, &position.Epoch); err != nil {
-			continue
-		}
-		if files, err := b.listDirectory(filepath.Join("log", name)); err != nil {
-			return position, false, err
-		} else if len(files) > 0 {
-			saved := b.getState().Stream
-			isSealed := !saved.IsOpen && saved.StoredMark > 0 && saved.Number == position.Number && saved.Epoch >= position.Epoch
-			return position, !isSealed, nil
-		}
-	}
-	return position, false, nil
 }

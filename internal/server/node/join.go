@@ -10,8 +10,9 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
-	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/control/cluster"
+	"bilberry.dev/bilberry/internal/control/datadir"
+	"bilberry.dev/bilberry/internal/control/storeguard"
 	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/stopmarker"
@@ -22,8 +23,8 @@ var errUnusableStore = errors.New("probe store_url")
 
 // isMisconfigured reports whether err ends the process, because only an operator can remove its cause.
 func isMisconfigured(err error) bool {
-	return errors.Is(err, errUnusableStore) || errors.Is(err, errWrongStore) || errors.Is(err, cluster.ErrNodeIDInUse) ||
-		isPermanentRefusal(err)
+	return errors.Is(err, errUnusableStore) || errors.Is(err, datadir.ErrWrongStore) || errors.Is(err, cluster.ErrNodeIDInUse) ||
+		storeguard.IsPermanentRefusal(err)
 }
 
 // retryStartupStep repeats step until it succeeds, ctx ends or the node turns out to be misconfigured.
@@ -37,8 +38,8 @@ func (n *node) retryStartupStep(ctx context.Context, step func(context.Context) 
 			return err
 		}
 		n.reportStartupProblem(err)
-		if errors.As(err, new(*refusal)) {
-			contextutil.Sleep(ctx, refusalPollInterval)
+		if storeguard.IsRefusal(err) {
+			contextutil.Sleep(ctx, storeguard.RefusalPollInterval)
 		} else {
 			contextutil.Sleep(ctx, startupRetryInterval)
 		}
@@ -54,24 +55,24 @@ func (n *node) joinCluster(ctx context.Context) error {
 			err = n.membership.Join(ctx)
 		}
 		if err == nil {
-			n.membership.WaitForSilentPeers(ctx, n.binding.getState().PeerNodes)
+			n.membership.WaitForSilentPeers(ctx, n.binding.GetState().PeerNodes)
 			err = ctx.Err() // Interrupted probes show nothing about the store.
 		}
 		if err == nil {
-			err = cmp.Or(n.binding.checkPeers(n.membership.GetReachability()), n.clock.CheckUndisputed())
+			err = cmp.Or(n.binding.CheckPeers(n.membership.GetReachability()), n.clock.CheckUndisputed())
 		}
 		if err == nil {
 			err = n.upgrade.Check(ctx)
 		}
-		expiryTime := n.binding.saved.ExpiryTime
+		expiryTime := n.binding.GetState().ExpiryTime
 		if err == nil && expiryTime == 0 {
 			expiryTime, err = n.membership.FindExpiryTime(ctx)
 		}
 		if err == nil {
-			n.binding.acceptStore(n.location.GetID())
+			n.binding.AcceptStore(n.location.GetID())
 			n.location.MarkJoined()
 			n.clock.ContinueExpiry(expiryTime)
-			n.storeGate.open()
+			n.storeGate.Open()
 		}
 		return err
 	})
@@ -88,7 +89,7 @@ func (n *node) probeStore(ctx context.Context) error {
 	})
 }
 
-// waitUntilStoreMatches follows the end of an incarnation, whose cause may be another
+// waitUntilStoreMatches follows the end of an epoch, whose cause may be another
 // process with this node's id, or a store_url that has come to lead to another store.
 func (n *node) waitUntilStoreMatches(ctx context.Context) error {
 	return n.retryStartupStep(ctx, n.registerNode)
@@ -101,8 +102,8 @@ func (n *node) registerNode(ctx context.Context) error {
 		err = n.membership.CheckNodeIDIsFree(ctx, stored)
 	}
 	if err == nil {
-		n.binding.saveProcessID(stored.ProcessID)
-		_, err = n.membership.Register(ctx, n.binding.restoreRecord)
+		n.binding.SaveProcessID(stored.ProcessID)
+		_, err = n.membership.Register(ctx, n.binding.RestoreRecord)
 	}
 	return err
 }
@@ -112,16 +113,7 @@ func (n *node) admitNode(ctx context.Context) (stored cluster.Record, err error)
 	if stored, err = n.membership.ReadOwnRecord(ctx); err != nil {
 		return stored, err
 	}
-	applicant, err := n.binding.newApplicant(stored)
-	if err != nil {
-		return stored, err
-	}
-	applicant.hasJoined = n.storeGate.isOpen()
-	waitForStoreCheck := parallel.Start(func() (struct{}, error) { return struct{}{}, n.binding.checkStore(ctx, n.store, stored) })
-	return stored, n.record.check(ctx, applicant, nil, func() error {
-		_, err := waitForStoreCheck()
-		return err
-	})
+	return stored, n.record.Admit(ctx, stored, n.storeGate.IsOpen())
 }
 
 // recordStreamCreation precedes the first tenant of the stream id. It waits for the store, since
@@ -140,7 +132,7 @@ func (n *node) recordStreamCreation(ctx context.Context, id chain.StreamID) erro
 // saveStoreBinding records in the data directory how far the store has received the stream of writer.
 func (n *node) saveStoreBinding(writer *stream.Writer) {
 	stored, published := writer.GetMarks()
-	n.saveStreamPosition(writer, streamPosition{
+	n.saveStreamPosition(writer, datadir.StreamPosition{
 		Number: writer.ID().Number, Epoch: writer.Epoch(), StoredMark: stored, PublishedMark: published, IsOpen: true,
 		AwaitsFirstPack: published == 0,
 	})
@@ -150,8 +142,8 @@ func (n *node) saveStoreBinding(writer *stream.Writer) {
 func (n *node) saveSealedBinding(ctx context.Context, writer *stream.Writer) {
 	id, epoch := writer.ID(), writer.Epoch()
 	index, err := stream.ReadIndex(ctx, n.store, id)
-	if mark, found := findMark(index, epoch); err == nil && found {
-		n.saveStreamPosition(writer, streamPosition{
+	if mark, found := datadir.FindMark(index, epoch); err == nil && found {
+		n.saveStreamPosition(writer, datadir.StreamPosition{
 			Number: id.Number, Epoch: epoch, StoredMark: mark, PublishedMark: mark,
 			HasStopMarker: n.writeStopMarker(ctx, id, epoch) == nil,
 		})
@@ -162,16 +154,16 @@ func (n *node) writeStopMarker(ctx context.Context, id chain.StreamID, epoch uin
 	return stopmarker.Write(ctx, n.store, id.Node, stopmarker.Marker{Number: id.Number, Epoch: epoch, StoreLead: n.clock.MeasureStoreError()})
 }
 
-func (n *node) saveStreamPosition(writer *stream.Writer, position streamPosition) {
+func (n *node) saveStreamPosition(writer *stream.Writer, position datadir.StreamPosition) {
 	position.WriterID = writer.GetWriterID()
-	err := n.binding.save(bindingState{
+	err := n.binding.Save(datadir.State{
 		NodeID:         n.config.NodeID,
 		StoreURL:       n.config.StoreURL,
 		RegistrationID: n.membership.Self().RegistrationID,
 		LocationID:     n.location.GetID(),
 		Stream:         position,
 		ConfirmedTime:  n.clock.GetConfirmedTime(),
-		BootAnchor:     n.clock.UpdateAnchor(n.binding.getState().BootAnchor, n.readBoot()),
+		BootAnchor:     n.clock.UpdateAnchor(n.binding.GetState().BootAnchor, n.readBoot()),
 		ExpiryTime:     n.clock.GetExpiryTime(),
 		PeerNodes:      n.membership.ListProvedPeers(),
 	})

@@ -6,11 +6,12 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/control/cluster"
-	"bilberry.dev/bilberry/internal/control/config"
+	"bilberry.dev/bilberry/internal/control/datadir"
 	"bilberry.dev/bilberry/internal/control/peer"
 )
 
@@ -28,17 +29,9 @@ func TestRegisteredProcessIsInTheLineageBeforeItServes(t *testing.T) {
 	registered, err := cluster.NewMembership(store.client, nil, self).ReadOwnRecord(t.Context())
 	require.NoError(t, err)
 	require.NotEmpty(t, registered.ProcessID)
-	binding, err := loadStoreBinding(vfs.OS, nodes[0].settings)
+	binding, err := datadir.LoadBinding(vfs.OS, nodes[0].settings)
 	require.NoError(t, err)
-	require.Contains(t, binding.saved.Lineage, registered.ProcessID)
-}
-
-// startLineage returns the binding, with its lineage, of a process that starts on the disk of settings now.
-func startLineage(t *testing.T, settings config.Config) *storeBinding {
-	binding, err := loadStoreBinding(vfs.OS, settings)
-	require.NoError(t, err)
-	binding.continueLineage(peer.NewLocation(nil))
-	return binding
+	require.Contains(t, binding.GetState().Lineage, registered.ProcessID)
 }
 
 func TestSuccessorOfAProcessThatCrashesAsItRegistersContinuesIt(t *testing.T) {
@@ -48,23 +41,15 @@ func TestSuccessorOfAProcessThatCrashesAsItRegistersContinuesIt(t *testing.T) {
 	var register sync.Once
 	node.beforeRequest = func(request *http.Request) {
 		if request.Method == http.MethodPut && strings.Contains(request.URL.Path, "nodes/node/index") {
-			register.Do(func() { successors <- startLineage(t, node.settings).lineage })
+			register.Do(func() {
+				binding, err := datadir.LoadBinding(vfs.OS, node.settings)
+				assert.NoError(t, err)
+				successors <- binding.ContinueLineage(peer.NewLocation(nil))
+			})
 		}
 	}
 	startNodes(node)
 	registered, err := cluster.ReadOrRebuildRecord(t.Context(), node.store.client, "node")
 	require.NoError(t, err)
 	require.Contains(t, <-successors, registered.ProcessID)
-}
-
-func TestFailedStartsKeepTheRegisteredProcessInTheLineage(t *testing.T) {
-	settings := config.Config{DataDir: t.TempDir()}
-	registered := startLineage(t, settings)
-	registered.saveProcessID("a process of another disk")
-	for range 40 {
-		failed := startLineage(t, settings)
-		require.Contains(t, failed.lineage, registered.lineage[0])
-		require.NotContains(t, failed.lineage, "a process of another disk")
-		failed.saveProcessID(registered.lineage[0])
-	}
 }

@@ -6,7 +6,7 @@ import (
 	"bilberry.dev/bilberry/internal/server/metrics"
 )
 
-// collectMetrics gathers one scrape. The counters of an incarnation restart with it.
+// collectMetrics gathers one scrape. The counters of an epoch restart with it.
 func (n *node) collectMetrics() metrics.Snapshot {
 	storeStats := n.store.Stats()
 	snapshot := metrics.Snapshot{
@@ -37,14 +37,14 @@ func (n *node) collectMetrics() metrics.Snapshot {
 	return snapshot
 }
 
-func (i *incarnation) addMetrics(snapshot *metrics.Snapshot) {
-	for _, local := range i.tenants.ListTenants() {
+func (e *runningEpoch) addMetrics(snapshot *metrics.Snapshot) {
+	for _, local := range e.Tenants.ListTenants() {
 		if local.IsOpen() {
 			snapshot.OpenTenants++
 		}
 	}
-	tenantStats, streamStats, backupStats := i.tenants.Stats(), i.writer.Stats(), i.backups.Stats()
-	snapshot.ReplicasConnected = len(i.leader.Stats().HealthyReplicas)
+	tenantStats, streamStats, backupStats := e.Tenants.Stats(), e.Writer.Stats(), e.backups.Stats()
+	snapshot.ReplicasConnected = len(e.Leader.Stats().HealthyReplicas)
 	snapshot.WritesThrottled, snapshot.WritesRefused = tenantStats.WritesThrottled, tenantStats.WritesRefused
 	snapshot.Commits, snapshot.Packs = uint64(streamStats.TransactionCount), uint64(streamStats.PackCount)
 	snapshot.Snapshots, snapshot.Compactions = uint64(backupStats.SnapshotCount), uint64(backupStats.CompactionCount)

@@ -14,19 +14,23 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
-	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/inbound"
 	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/base/timeslice"
 	"bilberry.dev/bilberry/internal/base/vfs"
+	"bilberry.dev/bilberry/internal/control/acceptloss"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/config"
+	"bilberry.dev/bilberry/internal/control/datadir"
 	"bilberry.dev/bilberry/internal/control/failover"
+	"bilberry.dev/bilberry/internal/control/faults"
 	"bilberry.dev/bilberry/internal/control/packcache"
 	"bilberry.dev/bilberry/internal/control/peer"
 	"bilberry.dev/bilberry/internal/control/placement"
 	"bilberry.dev/bilberry/internal/control/routing"
+	"bilberry.dev/bilberry/internal/control/storeguard"
+	"bilberry.dev/bilberry/internal/control/storeloss"
 	"bilberry.dev/bilberry/internal/control/tenant"
 	"bilberry.dev/bilberry/internal/log/replication"
 	"bilberry.dev/bilberry/internal/server/api"
@@ -46,7 +50,7 @@ const (
 	idleTimeout       = 5 * time.Minute
 )
 
-// node holds what outlives an incarnation.
+// node holds what outlives an epoch.
 type node struct {
 	config  config.Config
 	version string
@@ -59,11 +63,11 @@ type node struct {
 	resources    resource.Account
 	scheduler    *timeslice.Scheduler
 	startedAt    time.Time
-	store        *guardedStore
-	record       *recordWatch
-	storeGate    *storeGate
+	store        *storeguard.Store
+	record       *storeguard.Watch
+	storeGate    *storeguard.Gate
 	location     *peer.Location
-	binding      *storeBinding
+	binding      *datadir.Binding
 	membership   *cluster.Membership
 	upgrade      cluster.FormatUpgrade
 	router       *routing.Router
@@ -73,13 +77,16 @@ type node struct {
 	replication  *replication.Service
 	blockCache   *blockcache.Cache
 	packs        *packcache.Cache
-	blockedLogs  *blockedLogs
+	blockedLogs  *acceptloss.BlockedLogs
 	storeCheck   storeCheck
-	faults       faultMonitor
+	faults       *faults.Monitor
+	rebuilder    *storeloss.Rebuilder
 	repeatedStop <-chan struct{}
 
-	current atomic.Pointer[incarnation]
-	// startupProblem is why there is no current incarnation.
+	current atomic.Pointer[runningEpoch]
+	// lastTenants is the latest Manager, even if it is closed.
+	lastTenants atomic.Pointer[tenant.Manager]
+	// startupProblem is why there is no current epoch.
 	startupProblem atomic.Pointer[string]
 	// hasClosedListener keeps a probe on an open connection from contradicting a refused one.
 	hasClosedListener atomic.Bool
@@ -88,7 +95,7 @@ type node struct {
 // Run serves until ctx ends, then publishes the log's tail and seals it.
 func Run(ctx context.Context, settings config.Config, version string, environment Environment) error {
 	environment = environment.applyDefaults()
-	dataDirectoryLock, err := prepareDataDirectory(environment.FS, settings)
+	dataDirectoryLock, err := datadir.Prepare(environment.FS, settings)
 	if err != nil {
 		return err
 	}
@@ -111,17 +118,18 @@ func Run(ctx context.Context, settings config.Config, version string, environmen
 	services.Go(func() { _ = n.replication.Run(lifetime) })
 	services.Go(func() { n.propagateMarks(lifetime) })
 	services.Go(func() {
-		if n.storeGate.waitUntilOpen(lifetime) == nil {
+		if n.storeGate.WaitUntilOpen(lifetime) == nil {
 			services.Go(func() { n.membership.SampleClocks(lifetime) })
 			services.Go(func() { n.membership.Directory.Run(lifetime) })
 			services.Go(func() { n.upgrade.Run(lifetime) })
-			services.Go(func() { n.watchClusterRecord(lifetime) })
+			services.Go(func() { n.record.Run(lifetime) })
+			// A stop may wait minutes for requests that a hung disk blocks.
+			services.Go(func() { n.faults.Run(lifetime) })
 			services.Go(func() { n.probePeersAfterSteps(lifetime) })
 			go n.membership.RegisterSuccessors(lifetime)
 			n.failover.WatchSuccessors(lifetime)
 		}
 	})
-	services.Go(func() { n.monitorFaults(lifetime) }) // A stop may wait minutes for requests that a hung disk blocks.
 	slog.Info("node is starting", "version", version, "settings", settings)
 	return n.serve(ctx, listener)
 }
@@ -158,24 +166,23 @@ func newNode(lifetime context.Context, settings config.Config, version string, e
 	}
 	n.scheduler = timeslice.NewScheduler(int(n.resources.Machine.CPUs), n.resources.CPU)
 	n.startupProblem.Store(new("the node is starting"))
-	n.faults.starts.load(n.files, settings.DataDir)
 	storeOptions := settings.GetStoreOptions()
 	storeOptions.Transport, storeOptions.OnServerTime = environment.StoreTransport, n.clock.ObserveStore
 	store, err := objectstore.Open(lifetime, settings.StoreURL, storeOptions)
 	if err != nil {
 		return nil, err
 	}
-	if n.binding, err = loadStoreBinding(n.files, settings); err != nil {
+	if n.binding, err = datadir.LoadBinding(n.files, settings); err != nil {
 		return nil, err
 	}
 	n.location = peer.NewLocation(store)
 	n.record = n.newRecordWatch(store)
-	n.store = n.newGuardedStore(store)
+	n.store = storeguard.NewStore(store, n.record, func() bool { return n.storeGate.IsOpen() })
 	n.timeRecorder = timerecord.NewRecorder(n.store, n.clock)
 	self := cluster.Record{Address: peer.Address{Node: settings.NodeID, URL: settings.AdvertiseURL}, FailureDomain: settings.FailureDomain}
-	n.storeGate = newStoreGate(n.store)
-	n.location.SetInheritedID(n.binding.saved.LocationID)
-	n.binding.continueLineage(n.location)
+	n.storeGate = storeguard.NewGate(n.store)
+	n.location.SetInheritedID(n.binding.GetState().LocationID)
+	n.binding.ContinueLineage(n.location)
 	n.membership = cluster.NewMembership(n.store, peer.NewClient(lifetime, n.location, peer.ClientOptions{
 		Transport: client.NewTransportWithDialer(peerTLS, environment.Dial),
 		DialTCP:   environment.Dial,
@@ -184,7 +191,7 @@ func newNode(lifetime context.Context, settings config.Config, version string, e
 	}), self)
 	n.membership.OnPeerTime = n.clock.ObservePeer
 	n.upgrade.Membership = n.membership
-	n.blockedLogs = newBlockedLogs(lifetime, n.store)
+	n.blockedLogs = acceptloss.NewBlockedLogs(lifetime, n.store)
 	n.placement = placement.NewPolicy(n.membership)
 	n.reassigner = failover.NewReassigner(n.store, n.membership, n.placement)
 	n.router = routing.NewRouter(n.store, n.membership, n.reassigner, settings.FailoverTimeout)
@@ -192,24 +199,14 @@ func newNode(lifetime context.Context, settings config.Config, version string, e
 	n.packs = packcache.New(n.store, n.membership, n.blockCache)
 	n.failover = n.newCoordinator()
 	n.replication, err = n.newReplication(lifetime)
+	n.faults, n.rebuilder = n.newFaultMonitor(), n.newRebuilder()
 	return n, err
-}
-
-func (n *node) newRecordWatch(store objectstore.Store) *recordWatch {
-	return &recordWatch{
-		store: store, binding: n.binding, location: n.location, foundingDelay: n.config.FoundingDelay,
-		now: n.clock.Now, recheck: contextutil.NewSignal(),
-		onRebuild: func(nodes []string) {
-			n.membership.AddKnownNodes(nodes)
-			n.router.ReportStoreLoss()
-		},
-	}
 }
 
 func (n *node) newCoordinator() *failover.Coordinator {
 	return &failover.Coordinator{
 		Prepare:            n.packs.Prefetch,
-		CheckStoreIsActive: n.record.getRefusal,
+		CheckStoreIsActive: n.record.GetRefusal,
 		Store:              n.store,
 		Members:            n.membership,
 		Directory:          n.membership.Directory,
@@ -247,10 +244,10 @@ func (n *node) newReplication(lifetime context.Context) (*replication.Service, e
 		FindMisplacedReplica: n.membership.FindMisplacedReplica,
 		IsRemoved:            n.membership.IsRemoved,
 		WatchAddresses:       n.membership.WatchAddresses,
-		OnNoQuorum:           n.blockedLogs.addReport,
+		OnNoQuorum:           n.blockedLogs.AddReport,
 		OnSealed: func(id chain.StreamID, epoch uint64, silentSince time.Time) {
-			n.record.recheck.Notify() // The owner may have seen a frozen record.
-			if n.storeGate.waitUntilOpen(lifetime) == nil {
+			n.record.RequestCheck() // The owner may have seen a frozen record.
+			if n.storeGate.WaitUntilOpen(lifetime) == nil {
 				n.failover.HandleSeal(lifetime, id, epoch, silentSince)
 			}
 		},
@@ -262,7 +259,7 @@ func (n *node) readCompactedTxid(ctx context.Context, id chain.TenantID) (chain.
 	return catalog.ReadCompactedTxid(ctx, n.storeGate, id)
 }
 
-// serve answers requests and runs incarnations until ctx ends or either fails permanently.
+// serve answers requests and runs epochs until ctx ends or either fails permanently.
 func (n *node) serve(ctx context.Context, listener net.Listener) error {
 	var publicHandler *api.Handler
 	serveAPI := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { publicHandler.ServeHTTP(writer, request) })
@@ -302,7 +299,7 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 		n.stopRequests(serving, server, listener, closer, publicHandler)
 		stopServing(nil)
 	})()
-	switch err := n.runIncarnations(serving); {
+	switch err := n.runEpochs(serving); {
 	case err != nil:
 		return err
 	case ctx.Err() == nil:
@@ -322,7 +319,7 @@ func (n *node) addPeerRoutes(publicHandler *api.Handler) http.Handler {
 	n.membership.HandleAliasProbes(peers)
 	n.reassigner.HandlePeers(peers)
 	advanceMarkMethod.Handle(peers, n.advanceMark)
-	epochOutcomeMethod.Handle(peers, n.reportEpochOutcome)
+	n.rebuilder.HandlePeers(peers)
 	n.packs.HandlePeers(peers)
 	tenant.HandlePeers(peers, n.getManager)
 	tenant.HandleDirectoryPeers(peers, n.membership.Directory, n.getManager)
@@ -332,7 +329,7 @@ func (n *node) addPeerRoutes(publicHandler *api.Handler) http.Handler {
 
 func (n *node) getManager() (*tenant.Manager, error) {
 	if current := n.current.Load(); current != nil {
-		return current.tenants, nil
+		return current.Tenants, nil
 	}
 	return nil, n.newNotReadyError()
 }

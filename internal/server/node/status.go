@@ -30,7 +30,7 @@ type storeCheck struct {
 	hasIndex  bool
 }
 
-// checkStore reports whether the store answers, and whether it has the stream index of the current incarnation, if any.
+// checkStore reports whether the store answers, and whether it has the stream index of the current epoch, if any.
 func (n *node) checkStore(ctx context.Context) (isReachable, hasIndex bool) {
 	check := &n.storeCheck
 	check.mutex.Lock()
@@ -41,7 +41,7 @@ func (n *node) checkStore(ctx context.Context) (isReachable, hasIndex bool) {
 		var reading sync.WaitGroup
 		reading.Go(func() {
 			current := n.current.Load()
-			check.hasIndex = current == nil || current.checkIndexExists(ctx, n.store)
+			check.hasIndex = current == nil || current.CheckIndexExists(ctx, current.lifetime, n.store)
 		})
 		_, err := n.store.Get(ctx, storeCheckPrefix+n.config.NodeID) // Head needs two requests for an absent key.
 		reading.Wait()
@@ -62,7 +62,7 @@ func (b backend) Health(ctx context.Context) adminapi.Health {
 	if nodes := b.membership.GetReachability().OtherStoreNodes; len(nodes) > 0 {
 		health.Problems = append(health.Problems, fmt.Sprintf("the processes at the addresses of nodes %q use another store", nodes))
 	}
-	health.Problems = append(health.Problems, b.listFaultProblems()...)
+	health.Problems = append(health.Problems, b.faults.ListProblems()...)
 	if nodes := b.membership.ListOutdatedNodes(); len(nodes) > 0 {
 		health.Problems = append(health.Problems, fmt.Sprintf("nodes %q run a release that cannot read this cluster's format; upgrade them", nodes))
 	}
@@ -70,14 +70,14 @@ func (b backend) Health(ctx context.Context) adminapi.Health {
 		health.Problems = append(health.Problems,
 			fmt.Sprintf("%d copies in quarantine/, retired/ or salvaged/ of data_dir hold commits that no backup has", count))
 	}
-	b.blockedLogs.addProblems(&health)
+	b.blockedLogs.AddProblems(&health)
 	b.addOwnerlessProblems(&health)
 	current := b.current.Load()
 	if current == nil {
 		health.Problems = append(health.Problems, *b.startupProblem.Load())
 		return health
 	}
-	stats := current.tenants.Stats()
+	stats := current.Tenants.Stats()
 	if health.Ready = stats.Loaded; !stats.Loaded {
 		health.Problems = append(health.Problems, "the node is loading its tenants")
 	}
@@ -87,7 +87,7 @@ func (b backend) Health(ctx context.Context) adminapi.Health {
 	if stats.Full {
 		health.Problems = append(health.Problems, "writes are throttled or refused for lack of log or disk space")
 	}
-	if count := len(current.leader.Stats().HealthyReplicas); count < b.config.LogReplicas {
+	if count := len(current.Leader.Stats().HealthyReplicas); count < b.config.LogReplicas {
 		health.Problems = append(health.Problems, fmt.Sprintf("%d of %d log replicas keep up", count, b.config.LogReplicas))
 	}
 	return health
@@ -95,7 +95,7 @@ func (b backend) Health(ctx context.Context) adminapi.Health {
 
 // countQuarantinedCopies counts the logs and database files that wait for an operator.
 func (n *node) countQuarantinedCopies() int {
-	if n.faults.getReport().diskErr != nil {
+	if n.faults.HasDiskFailed() {
 		return 0 // The listings may hang.
 	}
 	logs, err := n.replication.ListQuarantinedLogs()
@@ -104,7 +104,7 @@ func (n *node) countQuarantinedCopies() int {
 	}
 	count := len(logs)
 	if current := n.current.Load(); current != nil {
-		unproved, err := current.tenants.ListUnprovedPaths()
+		unproved, err := current.Tenants.ListUnprovedPaths()
 		if err != nil {
 			slog.Warn("listing the retired copies failed", "error", err)
 		}
@@ -121,16 +121,16 @@ func (b backend) NodeStatus() adminapi.NodeStatus {
 		MaxLogBytes: b.config.MaxLogBytes,
 	}
 	if current := b.current.Load(); current != nil {
-		stats := current.tenants.Stats()
+		stats := current.Tenants.Stats()
 		status.TenantCount, status.LogBytes, status.DiskFreeBytes = stats.TenantCount, stats.LogBytes, stats.DiskFreeBytes
-		status.Replicas = current.leader.Stats().Replicas
+		status.Replicas = current.Leader.Stats().Replicas
 	}
 	return status
 }
 
 func (b backend) LocalStatuses() (statuses []adminapi.TenantStatus) {
 	if current := b.current.Load(); current != nil {
-		for _, local := range current.tenants.ListTenants() {
+		for _, local := range current.Tenants.ListTenants() {
 			statuses = append(statuses, local.LocalStatus())
 		}
 	}
@@ -143,15 +143,15 @@ func describeNode(record cluster.Record) adminapi.Node {
 
 func (n *node) getProbeStatus() cluster.Status {
 	status := cluster.Status{CopyCount: n.replication.Stats().CopyCount, Time: n.machineClock.Now()}
-	status.LacksStore, status.Suspect = !n.store.IsHealthy(), n.faults.getReport().isSuspect
+	status.LacksStore, status.Suspect = !n.store.IsHealthy(), n.faults.IsSuspect()
 	if current := n.current.Load(); current != nil {
-		stats := current.tenants.Stats()
+		stats := current.Tenants.Stats()
 		status.Ready, status.Full, status.Load = !n.hasClosedListener.Load(), stats.Full, stats.Load
-		status.Replicas, status.Usage = current.leader.Stats().Replicas, current.tenants.GetUsage()
+		status.Replicas, status.Usage = current.Leader.Stats().Replicas, current.Tenants.GetUsage()
 	}
-	if n.storeGate.isOpen() {
+	if n.storeGate.IsOpen() {
 		status.ExpiryTime = n.clock.GetExpiryTime()
 	}
-	status.Failed = !status.Ready && n.faults.hasFailed()
+	status.Failed = !status.Ready && n.faults.HasFailed()
 	return status
 }

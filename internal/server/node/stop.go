@@ -49,7 +49,7 @@ func (c *connectionCloser) closeActiveConnections(ctx context.Context) {
 // Until those that were running have ended, the node serves new ones too, so that its tenants stay reachable.
 func (n *node) stopRequests(ctx context.Context, server *http.Server, listener net.Listener, closer *connectionCloser, public *api.Handler) {
 	public.WaitForRunningCalls(ctx)
-	if n.storeGate.isOpen() {
+	if n.storeGate.IsOpen() {
 		n.replication.LeaveMemberSets(ctx)
 	}
 	public.PrepareListenerClose()
@@ -60,6 +60,6 @@ func (n *node) stopRequests(ctx context.Context, server *http.Server, listener n
 	var drains sync.WaitGroup
 	drains.Go(func() { public.Shutdown(ctx) })
 	closer.closeActiveConnections(ctx)
-	_ = server.Shutdown(ctx) // Stopping the incarnation interrupts the remaining requests.
+	_ = server.Shutdown(ctx) // Stopping the epoch interrupts the remaining requests.
 	drains.Wait()
 }

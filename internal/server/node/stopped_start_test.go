@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/vfs"
+	"bilberry.dev/bilberry/internal/control/datadir"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 )
 
@@ -18,9 +19,9 @@ func TestStopDuringTheWaitForSilentPeersDoesNotSealTheLogOnAClone(t *testing.T) 
 	startNodes(peer)
 	startNodes(node)
 	network.waitUntil(func() error {
-		binding, err := loadStoreBinding(vfs.OS, node.settings)
-		if err == nil && !slices.Contains(binding.saved.PeerNodes, "node-1") {
-			err = fmt.Errorf("PeerNodes is %q, expected node-1", binding.saved.PeerNodes)
+		binding, err := datadir.LoadBinding(vfs.OS, node.settings)
+		if err == nil && !slices.Contains(binding.GetState().PeerNodes, "node-1") {
+			err = fmt.Errorf("PeerNodes is %q, expected node-1", binding.GetState().PeerNodes)
 		}
 		return err
 	})

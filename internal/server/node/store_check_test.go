@@ -14,6 +14,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/control/cluster"
+	"bilberry.dev/bilberry/internal/control/datadir"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/log/nodelog"
 	"bilberry.dev/bilberry/internal/log/stream"
@@ -103,7 +104,7 @@ func TestDataDirectoryRefusesEveryStoreButItsOwn(t *testing.T) {
 	node.requireRefusal(copyOfSameEpoch, "so the store is an outdated copy")
 
 	// The first release wrote no binding, and a damaged one is worth no more.
-	require.NoError(t, os.WriteFile(filepath.Join(node.settings.DataDir, bindingFileName), []byte("damaged"), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(node.settings.DataDir, datadir.BindingFileName), []byte("damaged"), 0o600))
 	node.requireRefusal(network.newStore(), "has none of the directory's 1 tenants")
 	node.requireRefusal(stranger.store, "has none of the directory's 1 tenants")
 	startNodes(node)
@@ -119,17 +120,20 @@ func TestDataDirectoryOfACrashedNodeRefusesACopyThatLacksOnePack(t *testing.T) {
 	node.insertRow()
 	published, err := stream.ReadPublishedIndex(t.Context(), node.store.client, chain.StreamID{Node: "node", Number: 1})
 	require.NoError(t, err)
-	var binding *storeBinding
+	var binding *datadir.Binding
 	network.waitUntil(func() (err error) {
-		if binding, err = loadStoreBinding(vfs.OS, node.settings); err == nil && binding.saved.Stream.PublishedMark < published.Mark {
-			err = fmt.Errorf("the binding is at %+v, expected pack %d", binding.saved.Stream, published.Mark)
+		if binding, err = datadir.LoadBinding(vfs.OS, node.settings); err == nil && binding.GetState().Stream.PublishedMark < published.Mark {
+			err = fmt.Errorf("the binding is at %+v, expected pack %d", binding.GetState().Stream, published.Mark)
 		}
 		return err
 	})
-	binding.settings.StoreURL += "/copy"
-	record := cluster.Record{StreamNumber: 1, RegistrationID: binding.saved.RegistrationID}
-	require.NoError(t, binding.checkStore(t.Context(), node.store.client, record))
-	require.ErrorIs(t, binding.checkStore(t.Context(), copied.client, record), errWrongStore)
+	settings := node.settings
+	settings.StoreURL += "/copy"
+	binding, err = datadir.LoadBinding(vfs.OS, settings)
+	require.NoError(t, err)
+	record := cluster.Record{StreamNumber: 1, RegistrationID: binding.GetState().RegistrationID}
+	require.NoError(t, binding.CheckStore(t.Context(), node.store.client, record))
+	require.ErrorIs(t, binding.CheckStore(t.Context(), copied.client, record), datadir.ErrWrongStore)
 }
 
 func TestSecondProcessWithOneNodeIDExits(t *testing.T) {
@@ -183,10 +187,10 @@ func TestDataDirectoryAcceptsAnIndexThatWasRebuiltWithoutItsPacks(t *testing.T) 
 	node.deleteStream(id)
 	require.NoError(t, stream.RebuildIndex(t.Context(), node.store.client, id, nil))
 
-	binding, err := loadStoreBinding(vfs.OS, node.settings)
+	binding, err := datadir.LoadBinding(vfs.OS, node.settings)
 	require.NoError(t, err)
-	record := cluster.Record{StreamNumber: 1, RegistrationID: binding.saved.RegistrationID}
-	require.NoError(t, binding.checkStore(t.Context(), node.store.client, record))
+	record := cluster.Record{StreamNumber: 1, RegistrationID: binding.GetState().RegistrationID}
+	require.NoError(t, binding.CheckStore(t.Context(), node.store.client, record))
 }
 
 func (n *testNode) deleteStream(id chain.StreamID) {
@@ -236,13 +240,13 @@ func TestDataDirectoryRefusesAnotherNodeIDWhateverItsIdentityHolds(t *testing.T)
 	startNodes(node)
 	node.stop()
 	for _, test := range []struct{ nodeID, identity string }{
-		{"other", fmt.Sprintf(identityFormat, "node")},
+		{"other", "bilberry data directory, version 1, node node\n"},
 		{"other", ""},
-		{"node", identityPrefix + "2, node node\n"},
+		{"node", "bilberry data directory, version 2, node node\n"},
 	} {
 		node.settings.NodeID = test.nodeID
-		require.NoError(t, os.WriteFile(filepath.Join(node.settings.DataDir, identityFileName), []byte(test.identity), 0o600))
-		_, err := prepareDataDirectory(vfs.OS, node.settings)
+		require.NoError(t, os.WriteFile(filepath.Join(node.settings.DataDir, "identity"), []byte(test.identity), 0o600))
+		_, err := datadir.Prepare(vfs.OS, node.settings)
 		require.ErrorContains(t, err, "expected")
 	}
 }

@@ -36,10 +36,10 @@ func (n *node) advanceMark(ctx context.Context, request advanceMarkRequest) (_ s
 	case current == nil:
 		err = n.newNotReadyError()
 	case request.IsDeferred:
-		current.writer.ScheduleMarkAdvance()
+		current.Writer.ScheduleMarkAdvance()
 	default:
-		if err = current.writer.AdvanceStoredMark(ctx); err == nil {
-			n.saveStoreBinding(current.writer)
+		if err = current.Writer.AdvanceStoredMark(ctx); err == nil {
+			n.saveStoreBinding(current.Writer)
 		}
 	}
 	return struct{}{}, err
@@ -60,7 +60,7 @@ func (n *node) advanceMarks(ctx context.Context, request advanceMarkRequest) {
 			return err
 		})
 	}
-	for _, replica := range current.leader.Stats().Replicas {
+	for _, replica := range current.Leader.Stats().Replicas {
 		group.Go(func() error {
 			_, err := cluster.Call(ctx, n.membership, replica, advanceMarkMethod, request)
 			return err
@@ -71,8 +71,8 @@ func (n *node) advanceMarks(ctx context.Context, request advanceMarkRequest) {
 	}
 }
 
-// secureChange precedes the acknowledgement of a manifest change that no log holds. It returns changeErr.
-func (n *node) secureChange(ctx context.Context, changeErr error) error {
+// advanceMarksAfterChange precedes the acknowledgement of a manifest change that no log holds. It returns changeErr.
+func (n *node) advanceMarksAfterChange(ctx context.Context, changeErr error) error {
 	if changeErr == nil {
 		n.advanceMarks(ctx, advanceMarkRequest{})
 	}
@@ -82,8 +82,8 @@ func (n *node) secureChange(ctx context.Context, changeErr error) error {
 // propagateMarks keeps the marks of quiet replicas close to this node's log, until ctx ends.
 func (n *node) propagateMarks(ctx context.Context) {
 	for propagatedOffset := uint64(0); contextutil.Sleep(ctx, markPropagationInterval); {
-		if current := n.current.Load(); current != nil && current.writer.GetScannedOffset() != propagatedOffset {
-			propagatedOffset = current.writer.GetScannedOffset()
+		if current := n.current.Load(); current != nil && current.Writer.GetScannedOffset() != propagatedOffset {
+			propagatedOffset = current.Writer.GetScannedOffset()
 			n.advanceMarks(ctx, advanceMarkRequest{IsDeferred: true})
 		}
 	}
@@ -94,6 +94,6 @@ func (n *node) propagateMarks(ctx context.Context) {
 func (n *node) serveReplication(connection net.Conn) {
 	ctx, cancel := context.WithTimeout(context.Background(), joinTimeout)
 	defer cancel()
-	_ = n.storeGate.waitUntilOpen(ctx)
+	_ = n.storeGate.WaitUntilOpen(ctx)
 	n.replication.ServeConn(connection)
 }

@@ -18,6 +18,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/control/datadir"
 	"bilberry.dev/bilberry/internal/control/storemove"
 	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/clusterrecord"
@@ -235,7 +236,7 @@ func TestNodeThatOpensAnEpochInAFrozenBucketServesNothingThere(t *testing.T) {
 	require.NoError(t, err)
 	node.start()
 	node.waitForStartupProblem("the bucket is frozen")
-	state, err := decodeBindingState(node.readDisk()[filepath.Join(node.settings.DataDir, bindingFileName)])
+	state, err := datadir.DecodeState(node.readDisk()[filepath.Join(node.settings.DataDir, datadir.BindingFileName)])
 	require.NoError(t, err)
 	require.Equal(t, uint64(1), state.Stream.Epoch)
 

@@ -6,8 +6,8 @@ import (
 	"context"
 
 	"bilberry.dev/bilberry/internal/control/config"
+	"bilberry.dev/bilberry/internal/control/storeguard"
 	"bilberry.dev/bilberry/internal/control/storemove"
-	"bilberry.dev/bilberry/internal/server/node"
 	"bilberry.dev/bilberry/internal/store/clusterrecord"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
@@ -17,7 +17,7 @@ type Handler struct{}
 
 // CheckDataDirectory implements devcluster.StoreChanges.
 func (Handler) CheckDataDirectory(ctx context.Context, settings config.Config, store *objectstore.Client) error {
-	return node.CheckDataDirectory(ctx, settings, store)
+	return storeguard.CheckDataDirectory(ctx, settings, store)
 }
 
 // AddURL implements devcluster.StoreChanges.

@@ -1,4 +1,4 @@
-package node
+package datadir
 
 import (
 	"errors"
@@ -19,9 +19,9 @@ const (
 	identityFormat   = identityPrefix + "1, node %s\n"
 )
 
-// prepareDataDirectory locks directory for this process until the result is
+// Prepare locks directory for this process until the result is
 // closed, and removes the temporary files of earlier processes.
-func prepareDataDirectory(files vfs.FS, settings config.Config) (io.Closer, error) {
+func Prepare(files vfs.FS, settings config.Config) (io.Closer, error) {
 	directory := settings.DataDir
 	if err := vfs.CreateDirectory(files, filepath.Join(directory, localcopy.TenantsDirectory)); err != nil {
 		return nil, fmt.Errorf("create data_dir: %w", err)
@@ -60,11 +60,11 @@ func claimIdentity(files vfs.FS, file vfs.File, settings config.Config) error {
 
 func checkIdentityReplaceable(files vfs.FS, settings config.Config, content []byte, expected string) error {
 	// The identity has no checksum, and the binding has one.
-	binding, err := loadStoreBinding(files, settings)
+	binding, err := LoadBinding(files, settings)
 	if err != nil {
 		return err
 	}
-	if boundID := binding.getState().NodeID; boundID != "" && boundID != settings.NodeID {
+	if boundID := binding.GetState().NodeID; boundID != "" && boundID != settings.NodeID {
 		return fmt.Errorf("it belongs to node %q, expected %q", boundID, settings.NodeID)
 	} else if isLaterVersion(content) || boundID == "" && !isTornWrite(content, expected) {
 		return fmt.Errorf("its identity is %.200q, expected %q", content, expected)

@@ -15,41 +15,42 @@ import (
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/progress"
 	"bilberry.dev/bilberry/internal/base/task"
+	"bilberry.dev/bilberry/internal/control/datadir"
+	"bilberry.dev/bilberry/internal/control/faults"
 	"bilberry.dev/bilberry/internal/control/localcopy"
+	"bilberry.dev/bilberry/internal/control/storeloss"
 	"bilberry.dev/bilberry/internal/control/tenant"
 	"bilberry.dev/bilberry/internal/log/nodelog"
-	"bilberry.dev/bilberry/internal/log/replication"
 	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/catalog"
 )
 
-// sealTimeout is how long a stopping node tries to publish its log without progress.
-const sealTimeout = 15 * time.Second
+const (
+	// sealTimeout is how long a stopping node tries to publish its log without progress.
+	sealTimeout         = 15 * time.Second
+	bindingSaveInterval = time.Second
+)
 
-// incarnation is everything that lasts for one stream epoch.
-type incarnation struct {
+// runningEpoch is everything that lasts for one stream epoch.
+type runningEpoch struct {
 	lifetime context.Context
 	cancel   context.CancelCauseFunc
 	services sync.WaitGroup
 
-	writer  *stream.Writer
-	leader  *replication.Leader
+	storeloss.Epoch
 	log     *nodelog.Log
 	backups *backup.Service
-	tenants *tenant.Manager
-	// recreatedManifests holds the id of each tenant whose manifest was rewritten before its load.
-	recreatedManifests sync.Map
 }
 
-func (n *node) startIncarnation(ctx context.Context) (*incarnation, error) {
-	if err := adjustBallast(n.files, n.config.DataDir); err != nil {
+func (n *node) startEpoch(ctx context.Context) (*runningEpoch, error) {
+	if err := datadir.AdjustReserveFile(n.files, n.config.DataDir); err != nil {
 		return nil, err
 	}
 	writer, err := n.openNextEpoch(ctx)
 	if err != nil {
 		return nil, err
 	}
-	n.faults.starts.recordStart()
+	n.faults.RecordStart()
 	id, index := writer.ID(), writer.Index()
 	if err := n.recordStreamCreation(ctx, id); err != nil {
 		return nil, err
@@ -59,13 +60,13 @@ func (n *node) startIncarnation(ctx context.Context) (*incarnation, error) {
 	if err != nil {
 		return nil, err
 	}
-	n.faults.leader.Store(leader)
+	n.faults.SetLeader(leader)
 	log, err := nodelog.Open(n.files, n.replication.OwnLogDirectory(id, writer.Epoch()), leader, index.ClosedTime, n.clock.Now)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open the node log: %w", err), leader.Close())
 	}
 	log.TimeObserver = n.timeRecorder
-	current := &incarnation{writer: writer, leader: leader, log: log}
+	current := &runningEpoch{Epoch: storeloss.Epoch{Writer: writer, Leader: leader}, log: log}
 	current.backups = backup.NewService(n.newBackupOptions(current))
 	if n.router.HasRecentStoreLoss() {
 		current.backups.NotifyIndexLost() // A deletion may reach the tenants after their first audit.
@@ -74,18 +75,16 @@ func (n *node) startIncarnation(ctx context.Context) (*incarnation, error) {
 	indexLost := contextutil.NewSignal()
 	streamOptions := n.newStreamOptions(current.backups, indexLost)
 	current.services.Go(func() { current.cancel(writer.Run(current.lifetime, log, streamOptions)) })
-	current.services.Go(func() { n.registerAfterIndexLoss(current.lifetime, indexLost) })
-	current.services.Go(func() { n.auditOwnRecord(current.lifetime) })
+	current.services.Go(func() { n.rebuilder.RegisterAfterIndexLoss(current.lifetime, indexLost) })
+	current.services.Go(func() { n.rebuilder.AuditOwnRecord(current.lifetime) })
 	current.services.Go(func() { n.sweepAgedObjects(current.lifetime) })
-	n.record.onRefusal.Store(&current.cancel)
-	if err := n.record.getRefusal(); err != nil {
-		current.cancel(err)
-	}
+	n.record.CancelOnRefusal(current.cancel)
 	current.services.Go(func() { current.cancel(current.backups.Run(current.lifetime)) })
 	current.services.Go(func() { n.saveBindingPeriodically(current.lifetime, writer) })
 	current.services.Go(current.cancelWithLeader)
-	current.tenants = tenant.Start(current.lifetime, n.newTenantOptions(current), n.binding.tenants.Load())
-	n.binding.tenants.Store(current.tenants)
+	current.Tenants = tenant.Start(current.lifetime, n.newTenantOptions(current), n.lastTenants.Load())
+	n.lastTenants.Store(current.Tenants)
+	n.binding.SetVersionSource(current.Tenants)
 	// Only a pack shows that this epoch exists if the index is rolled back, so one precedes the first request.
 	if err := writer.PublishPack(ctx); err != nil && ctx.Err() == nil {
 		current.stop()
@@ -93,8 +92,8 @@ func (n *node) startIncarnation(ctx context.Context) (*incarnation, error) {
 	}
 	n.saveStoreBinding(writer)
 	current.services.Go(func() {
-		if contextutil.Sleep(current.lifetime, stableDuration) {
-			n.faults.starts.reset()
+		if contextutil.Sleep(current.lifetime, faults.StableDuration) {
+			n.faults.MarkStable()
 		}
 	})
 	// The delay lets this node first reclaim the tenants whose files it still has.
@@ -104,7 +103,7 @@ func (n *node) startIncarnation(ctx context.Context) (*incarnation, error) {
 	return current, nil
 }
 
-func (n *node) newTenantOptions(current *incarnation) tenant.Options {
+func (n *node) newTenantOptions(current *runningEpoch) tenant.Options {
 	return tenant.Options{
 		Resources:          n.resources,
 		Scheduler:          n.scheduler,
@@ -115,25 +114,25 @@ func (n *node) newTenantOptions(current *incarnation) tenant.Options {
 		BlockCache:         n.blockCache,
 		Packs:              n.packs,
 		IsStoreHealthy:     n.store.IsHealthy,
-		MeasureSyncLatency: n.faults.probe.getLatency,
-		OnNewFileError:     n.faults.recordNewFileError,
+		MeasureSyncLatency: n.faults.GetSyncLatency,
+		OnNewFileError:     n.faults.RecordNewFileError,
 		Membership:         n.membership,
 		Router:             n.router,
 		Placement:          n.placement,
 		Reassigner:         n.reassigner,
-		Leader:             current.leader,
+		Leader:             current.Leader,
 		Log:                current.log,
-		Stream:             current.writer,
+		Stream:             current.Writer,
 		Backups:            current.backups,
-		KnownVersions:      n.binding.listManifestVersions(n.binding.getState()),
-		SaveVersions:       func() { n.saveStoreBinding(current.writer) },
+		KnownVersions:      n.binding.ListManifestVersions(),
+		SaveVersions:       func() { n.saveStoreBinding(current.Writer) },
 		RecreateManifest: func(ctx context.Context, last *catalog.Verified) error {
-			return n.recreateInheritedManifest(ctx, current, last)
+			return n.rebuilder.RecreateInheritedManifest(ctx, &current.Epoch, last)
 		},
 	}
 }
 
-func (n *node) newBackupOptions(current *incarnation) backup.Options {
+func (n *node) newBackupOptions(current *runningEpoch) backup.Options {
 	return backup.Options{
 		PieceStore:         n.packs,
 		FS:                 tenant.NewScratchFS(n.files, n.resources.Disk),
@@ -141,29 +140,18 @@ func (n *node) newBackupOptions(current *incarnation) backup.Options {
 		FindCutoff:         n.clock.FindCutoff,
 		FindLifetimeCutoff: n.clock.FindLifetimeCutoff,
 		Store:              n.store,
-		Stream:             current.writer,
+		Stream:             current.Writer,
 		FormatGate:         n.membership.FormatGate,
 		TempDirectory:      filepath.Join(n.config.DataDir, localcopy.TemporaryDirectory),
 		Retention:          n.config.Retention,
 		GCGrace:            max(n.config.GCGrace, time.Nanosecond),
 		VerifyInterval:     n.config.VerifyInterval,
-		IndexAuditInterval: indexAuditInterval,
-		NeedsLossAudit:     n.newLossAuditFilter(current),
+		IndexAuditInterval: storeloss.IndexAuditInterval,
+		NeedsLossAudit:     n.rebuilder.NewAuditFilter(&current.Epoch),
 		CompactionInterval: n.config.CompactionInterval,
 		Workers:            n.config.BackgroundWorkers,
 		BytesPerSecond:     n.config.BackgroundBandwidth,
 		CPUShare:           n.scheduler.NewGroup(),
-	}
-}
-
-// newLossAuditFilter selects the tenants with a recreated manifest, and more if the epoch of current follows a loss in the
-// store. The last epoch may have ended before it had audited its tenants, so those need an audit however late they are loaded.
-func (n *node) newLossAuditFilter(current *incarnation) func(chain.TenantID) bool {
-	followsLoss, inherited := n.router.HasRecentStoreLoss(), current.writer.Index().Tenants
-	return func(id chain.TenantID) bool {
-		_, isRecreated := current.recreatedManifests.LoadAndDelete(id)
-		_, isInherited := inherited[id]
-		return isRecreated || followsLoss && (isInherited || n.router.HasRecentStoreLoss())
 	}
 }
 
@@ -181,7 +169,7 @@ func (n *node) newStreamOptions(backups *backup.Service, indexLost contextutil.S
 			backups.NotifyIndexLost()
 			n.router.ReportStoreLoss()
 			indexLost.Notify()
-			n.record.recheck.Notify()
+			n.record.RequestCheck()
 		},
 		CompactedTxid: func(ctx context.Context, id chain.TenantID) (chain.Txid, error) {
 			return catalog.ReadCompactedTxid(ctx, n.store, id)
@@ -189,31 +177,31 @@ func (n *node) newStreamOptions(backups *backup.Service, indexLost contextutil.S
 	}
 }
 
-func (i *incarnation) cancelWithLeader() {
-	<-i.leader.Done()
-	i.cancel(i.leader.Err())
+func (e *runningEpoch) cancelWithLeader() {
+	<-e.Leader.Done()
+	e.cancel(e.Leader.Err())
 }
 
-// stop fails every waiting request and ends all work of the incarnation.
-func (i *incarnation) stop() {
-	i.cancel(nil)
-	if err := i.leader.Close(); err != nil {
+// stop fails every waiting request and ends all work of the epoch.
+func (e *runningEpoch) stop() {
+	e.cancel(nil)
+	if err := e.Leader.Close(); err != nil {
 		slog.Warn("closing the node log failed", "error", err)
 	}
-	i.tenants.Close()
-	i.services.Wait()
+	e.Tenants.Close()
+	e.services.Wait()
 }
 
 // shutDown publishes the tail of the log and seals it, so that the store alone holds every commit.
-func (n *node) shutDown(ctx context.Context, current *incarnation) error {
+func (n *node) shutDown(ctx context.Context, current *runningEpoch) error {
 	current.stop()
-	n.faults.starts.reset()
+	n.faults.MarkStable()
 	ctx, cancel := progress.WithStallTimeout(ctx, sealTimeout)
 	defer cancel()
-	if _, err := n.replication.Recover(ctx, current.writer.ID(), false); err != nil {
+	if _, err := n.replication.Recover(ctx, current.Writer.ID(), false); err != nil {
 		return newUnpublishedLogError(err)
 	}
-	n.saveSealedBinding(ctx, current.writer)
+	n.saveSealedBinding(ctx, current.Writer)
 	slog.Info("node has published its log and stopped")
 	return nil
 }

@@ -1,9 +1,8 @@
-package node
+package storeguard
 
 import (
 	"cmp"
 	"context"
-	"errors"
 	"strings"
 
 	"bilberry.dev/bilberry/internal/base/failure"
@@ -15,34 +14,38 @@ import (
 // secondCopySuffix ends the key of the write that commits a change of a register.
 const secondCopySuffix = ".1"
 
-// guardedStore refuses the writes of a node that must not use its bucket. A frozen bucket still takes the seals.
-type guardedStore struct {
+// Store refuses the writes of a node that must not use its bucket. A frozen bucket still takes the seals.
+type Store struct {
 	*objectstore.Client
-	record *recordWatch
+	record    *Watch
+	hasJoined func() bool
 	// confirmBucket is checkAnchor, which concurrent callers share.
 	confirmBucket func(context.Context) error
 }
 
-func (n *node) newGuardedStore(store *objectstore.Client) *guardedStore {
-	return &guardedStore{Client: store, record: n.record, confirmBucket: objectstore.GuardWrites(store, n.checkAnchor).CheckWritable}
+// NewStore guards the writes to client by record. hasJoined is false while each attempt to join checks the record.
+func NewStore(client *objectstore.Client, record *Watch, hasJoined func() bool) *Store {
+	store := &Store{Client: client, record: record, hasJoined: hasJoined}
+	store.confirmBucket = objectstore.GuardWrites(client, store.checkAnchor).CheckWritable
+	return store
 }
 
-// checkAnchor runs checkClusterRecord unless store_url leads to the accepted anchor. The result is then in getRefusal.
-func (n *node) checkAnchor(ctx context.Context) error {
-	if !n.storeGate.isOpen() {
-		return nil // Each attempt to join checks the record.
-	}
-	anchor, err := n.store.Head(ctx, clusterrecord.GetAnchorKeys()[0])
-	if err == nil && anchor.LastModified.Unix() == n.binding.clusterRecord.Load().Anchors[0] {
+// checkAnchor runs CheckRecord unless store_url leads to the accepted anchor. The result is then in GetRefusal.
+func (s *Store) checkAnchor(ctx context.Context) error {
+	if !s.hasJoined() {
 		return nil
 	}
-	if err := n.checkClusterRecord(ctx); err != nil && !errors.As(err, new(*refusal)) {
+	anchor, err := s.Head(ctx, clusterrecord.GetAnchorKeys()[0])
+	if err == nil && anchor.LastModified.Unix() == s.record.options.Binding.GetClusterRecord().Anchors[0] {
+		return nil
+	}
+	if err := s.record.CheckRecord(ctx); err != nil && !IsRefusal(err) {
 		return failure.Errorf(failure.Unavailable, "confirm that store_url leads to the cluster's bucket: %s", err.Error())
 	}
 	return nil
 }
 
-func (s *guardedStore) checkWritable() error {
+func (s *Store) checkWritable() error {
 	if refused := s.record.refusal.Load(); refused != nil && refused.state != clusterrecord.StateFrozen {
 		return failure.Errorf(failure.Unavailable, "%s", refused.Error())
 	}
@@ -51,7 +54,7 @@ func (s *guardedStore) checkWritable() error {
 
 // Put commits a change of a register only if the node's own bucket has its first copy. A copy of the bucket has the
 // same ETags, so conditions do not show that store_url was redirected. Replies and the release of logs follow such a commit.
-func (s *guardedStore) Put(ctx context.Context, key string, data []byte, options objectstore.PutOptions) (string, error) {
+func (s *Store) Put(ctx context.Context, key string, data []byte, options objectstore.PutOptions) (string, error) {
 	if err := s.checkWritable(); err != nil {
 		return "", err
 	}
@@ -64,7 +67,8 @@ func (s *guardedStore) Put(ctx context.Context, key string, data []byte, options
 	return etag, cmp.Or(s.checkWritable(), confirmErr, err)
 }
 
-func (s *guardedStore) Delete(ctx context.Context, keys ...string) error {
+// Delete is refused like Put.
+func (s *Store) Delete(ctx context.Context, keys ...string) error {
 	if err := s.checkWritable(); err != nil {
 		return err
 	}

@@ -1,4 +1,4 @@
-package node
+package storeguard
 
 import (
 	"cmp"
@@ -8,6 +8,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/config"
+	"bilberry.dev/bilberry/internal/control/datadir"
 	"bilberry.dev/bilberry/internal/control/peer"
 	"bilberry.dev/bilberry/internal/store/clusterrecord"
 	"bilberry.dev/bilberry/internal/store/objectstore"
@@ -16,11 +17,11 @@ import (
 // CheckDataDirectory returns the error with which a starting node would refuse store, or the data
 // directory of another node. It does not change or lock the directory, so the node may be running.
 func CheckDataDirectory(ctx context.Context, settings config.Config, store objectstore.Store) error {
-	binding, err := loadStoreBinding(vfs.OS, settings)
+	binding, err := datadir.LoadBinding(vfs.OS, settings)
 	if err != nil {
 		return err
 	}
-	if boundID := binding.getState().NodeID; boundID != "" && boundID != settings.NodeID {
+	if boundID := binding.GetState().NodeID; boundID != "" && boundID != settings.NodeID {
 		return fmt.Errorf("data_dir %s belongs to node %q, expected %q", settings.DataDir, boundID, settings.NodeID)
 	}
 	self := cluster.Record{Address: peer.Address{Node: settings.NodeID}}
@@ -28,7 +29,7 @@ func CheckDataDirectory(ctx context.Context, settings config.Config, store objec
 	if err != nil {
 		return err
 	}
-	applicant, err := binding.newApplicant(stored)
+	applicant, err := newApplicant(binding, settings.StoreURL, stored)
 	if err != nil {
 		return err
 	}
@@ -36,5 +37,5 @@ func CheckDataDirectory(ctx context.Context, settings config.Config, store objec
 	if err != nil {
 		return err
 	}
-	return cmp.Or(applicant.checkRecord(observed), binding.checkStore(ctx, store, stored))
+	return cmp.Or(applicant.checkRecord(observed), binding.CheckStore(ctx, store, stored))
 }

@@ -1,4 +1,5 @@
-package node
+// Package datadir keeps the files that tie a data directory to one node and one store, and refuses any other.
+package datadir
 
 import (
 	"bytes"
@@ -29,21 +30,21 @@ import (
 )
 
 const (
-	bindingFileName = "store-binding"
-	// bindingHeader is followed by the JSON of a bindingState, whose xxh3-64 it holds.
-	bindingHeader       = "bilberry store binding, version 1, checksum %016x\n"
-	bindingSaveInterval = time.Second
+	// BindingFileName is the file of the State in the data directory.
+	BindingFileName = "store-binding"
+	// bindingHeader is followed by the JSON of a State, whose xxh3-64 it holds.
+	bindingHeader = "bilberry store binding, version 1, checksum %016x\n"
 	// maxPeerNodeCount exceeds the number of neighbors that a starting node probes.
 	maxPeerNodeCount = 32
 )
 
-// bindingState is what a data directory remembers of its store. Any older state is valid too, only less strict.
-type bindingState struct {
+// State is what a data directory remembers of its store. Any older state is valid too, only less strict.
+type State struct {
 	NodeID         string          `json:"node_id"`
 	StoreURL       string          `json:"store_url"`
 	RegistrationID string          `json:"registration_id"`
 	LocationID     peer.LocationID `json:"location_id"`
-	Stream         streamPosition  `json:"stream"`
+	Stream         StreamPosition  `json:"stream"`
 	// Cluster is the last cluster record that the node has accepted. It is nil if an earlier release saved the state.
 	Cluster *clusterrecord.Record `json:"cluster,omitempty"`
 	// Lineage is that of the process that has saved the state.
@@ -60,8 +61,8 @@ type bindingState struct {
 	Manifests tenant.ManifestVersions `json:"manifests,omitempty"`
 }
 
-// streamPosition is a state of the node's own stream that the store has confirmed. A mark is a pack's sequence.
-type streamPosition struct {
+// StreamPosition is a state of the node's own stream that the store has confirmed. A mark is a pack's sequence.
+type StreamPosition struct {
 	Number uint64 `json:"number"`
 	Epoch  uint64 `json:"epoch"`
 	// WriterID tells Epoch from one with the same number that another process has opened on a copy. It may be zero.
@@ -77,32 +78,35 @@ type streamPosition struct {
 	HasStopMarker bool `json:"stop_marker,omitempty"`
 }
 
-// storeBinding ties a data directory to its store.
-type storeBinding struct {
+// VersionSource knows how far the manifests of a node's tenants have got.
+type VersionSource interface {
+	ListManifestVersions() tenant.ManifestVersions
+}
+
+// Binding ties a data directory to its store.
+type Binding struct {
 	files    vfs.FS
 	settings config.Config
 	lineage  peer.Lineage
 
 	mutex contextutil.Mutex
-	saved bindingState
-	// tenants is the latest Manager, even if it is closed. It supplies bindingState.Manifests.
-	tenants atomic.Pointer[tenant.Manager]
-	// clusterRecord supplies bindingState.Cluster.
+	saved State
+	// versions supplies State.Manifests. It may be nil.
+	versions atomic.Pointer[VersionSource]
+	// clusterRecord supplies State.Cluster.
 	clusterRecord atomic.Pointer[clusterrecord.Record]
-	// lastAbandoned is the latest own stream that this process has found abandoned, or nil.
-	lastAbandoned atomic.Pointer[abandonedStream]
 }
 
-// loadStoreBinding reads the binding of the data directory. If the file is damaged, or the directory
+// LoadBinding reads the binding of the data directory. If the file is damaged, or the directory
 // is one of the first release, the names of the node's own logs give a less exact position.
-func loadStoreBinding(files vfs.FS, settings config.Config) (*storeBinding, error) {
-	binding := &storeBinding{files: files, settings: settings}
+func LoadBinding(files vfs.FS, settings config.Config) (*Binding, error) {
+	binding := &Binding{files: files, settings: settings}
 	content, err := vfs.ReadFile(files, binding.getPath())
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	if err == nil {
-		if binding.saved, err = decodeBindingState(content); err == nil {
+		if binding.saved, err = DecodeState(content); err == nil {
 			binding.clusterRecord.Store(binding.saved.Cluster)
 			return binding, nil
 		}
@@ -112,14 +116,16 @@ func loadStoreBinding(files vfs.FS, settings config.Config) (*storeBinding, erro
 	return binding, err
 }
 
-func (b *storeBinding) getPath() string { return filepath.Join(b.settings.DataDir, bindingFileName) }
+func (b *Binding) getPath() string { return filepath.Join(b.settings.DataDir, BindingFileName) }
 
-func encodeBindingState(state bindingState) ([]byte, error) {
+// EncodeState returns the content of the file.
+func EncodeState(state State) ([]byte, error) {
 	body, err := json.Marshal(state)
 	return append(fmt.Appendf(nil, bindingHeader, xxh3.Hash(body)), body...), err
 }
 
-func decodeBindingState(content []byte) (state bindingState, err error) {
+// DecodeState checks and parses the content of the file.
+func DecodeState(content []byte) (state State, err error) {
 	header, body, _ := bytes.Cut(content, []byte("\n"))
 	if expected := fmt.Sprintf(bindingHeader, xxh3.Hash(body)); string(header)+"\n" != expected {
 		return state, fmt.Errorf("%w: its header is %.100q, expected %q", chain.ErrMalformed, header, expected)
@@ -129,19 +135,19 @@ func decodeBindingState(content []byte) (state bindingState, err error) {
 }
 
 // derivePosition returns the epoch before that of the newest own log, which is created before its epoch is opened.
-func (b *storeBinding) derivePosition() (position streamPosition, err error) {
+func (b *Binding) derivePosition() (position StreamPosition, err error) {
 	names, err := b.listDirectory("log")
 	for _, name := range names {
 		var number, epoch uint64
 		if _, err := fmt.Sscanf(name, "%d-%d", &number, &epoch); err == nil && epoch > 1 {
-			position = streamPosition{Number: number, Epoch: epoch - 1}
+			position = StreamPosition{Number: number, Epoch: epoch - 1}
 		}
 	}
 	return position, err
 }
 
 // listDirectory returns the sorted names in a subdirectory of the data directory.
-func (b *storeBinding) listDirectory(subdirectory string) (names []string, err error) {
+func (b *Binding) listDirectory(subdirectory string) (names []string, err error) {
 	entries, err := b.files.ReadDir(filepath.Join(b.settings.DataDir, subdirectory))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -152,46 +158,66 @@ func (b *storeBinding) listDirectory(subdirectory string) (names []string, err e
 	return names, err
 }
 
-func (b *storeBinding) getState() bindingState {
+// GetState returns what the file holds.
+func (b *Binding) GetState() State {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	return b.saved
 }
 
-// getStreamNumber returns the number of a stream that this node has created, or 0.
-func (b *storeBinding) getStreamNumber() uint64 { return b.getState().Stream.Number }
+// GetStreamNumber returns the number of a stream that this node has created, or 0.
+func (b *Binding) GetStreamNumber() uint64 { return b.GetState().Stream.Number }
 
-// restoreRecord adds what the data directory knows to the node's record, in case the stored one was destroyed.
-func (b *storeBinding) restoreRecord(record *cluster.Record) {
-	state := b.getState()
+// RestoreRecord adds what the data directory knows to the node's record, in case the stored one was destroyed.
+func (b *Binding) RestoreRecord(record *cluster.Record) {
+	state := b.GetState()
 	record.StreamNumber = max(record.StreamNumber, state.Stream.Number)
 	record.RegistrationID = cmp.Or(record.RegistrationID, state.RegistrationID)
 }
 
-// acceptStore precedes the node's first epoch. It saves the lineage, and the new store_url if that has changed.
-func (b *storeBinding) acceptStore(locationID peer.LocationID) {
-	state := b.getState()
+// AcceptStore precedes the node's first epoch. It saves the lineage, and the new store_url if that has changed.
+func (b *Binding) AcceptStore(locationID peer.LocationID) {
+	state := b.GetState()
 	if state.StoreURL == "" {
 		return
 	}
 	if state.StoreURL != b.settings.StoreURL {
 		state.StoreURL, state.LocationID = b.settings.StoreURL, locationID
 	}
-	if err := b.save(state); err != nil {
+	if err := b.Save(state); err != nil {
 		slog.Warn("saving store_url and the process id in the store binding failed", "error", err)
 	}
 }
 
-// listManifestVersions returns the latest versions that this process knows, or else those of saved.
-func (b *storeBinding) listManifestVersions(saved bindingState) tenant.ManifestVersions {
-	if manager := b.tenants.Load(); manager != nil {
-		return manager.ListManifestVersions()
+// SetVersionSource makes each later Save record the versions of source.
+func (b *Binding) SetVersionSource(source VersionSource) { b.versions.Store(&source) }
+
+// ListManifestVersions returns the latest versions that this process knows, or else the saved ones.
+func (b *Binding) ListManifestVersions() tenant.ManifestVersions {
+	return b.listManifestVersions(b.GetState())
+}
+
+func (b *Binding) listManifestVersions(saved State) tenant.ManifestVersions {
+	if source := b.versions.Load(); source != nil {
+		return (*source).ListManifestVersions()
 	}
 	return saved.Manifests
 }
 
-// save replaces the state, but keeps the known peers that are unreachable now.
-func (b *storeBinding) save(state bindingState) error {
+// GetClusterRecord returns the last record that the process or its data directory has accepted, or nil.
+func (b *Binding) GetClusterRecord() *clusterrecord.Record { return b.clusterRecord.Load() }
+
+// SetClusterRecord accepts record. The next Save stores it.
+func (b *Binding) SetClusterRecord(record *clusterrecord.Record) { b.clusterRecord.Store(record) }
+
+// HasOwnLog reports whether a node has ever begun an epoch in the data directory.
+func (b *Binding) HasOwnLog() (bool, error) {
+	logs, err := b.listDirectory("log")
+	return len(logs) > 0, err
+}
+
+// Save replaces the state, but keeps the known peers that are unreachable now.
+func (b *Binding) Save(state State) error {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	// Callers read their marks before they get the mutex.
@@ -217,12 +243,12 @@ func (b *storeBinding) save(state bindingState) error {
 	if reflect.DeepEqual(state, unchanged) {
 		return nil
 	}
-	content, err := encodeBindingState(state)
+	content, err := EncodeState(state)
 	if err != nil {
 		return err
 	}
 	// The temporary file is in the directory that start-up empties, since a crash can leave it.
-	temporary := filepath.Join(b.settings.DataDir, localcopy.TemporaryDirectory, bindingFileName)
+	temporary := filepath.Join(b.settings.DataDir, localcopy.TemporaryDirectory, BindingFileName)
 	if err = vfs.WriteFile(b.files, temporary, content); err == nil {
 		err = b.files.Sync(temporary)
 	}

@@ -1,4 +1,4 @@
-package node
+package storeguard
 
 import (
 	"cmp"
@@ -7,6 +7,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/control/cluster"
+	"bilberry.dev/bilberry/internal/control/datadir"
 	"bilberry.dev/bilberry/internal/store/clusterrecord"
 )
 
@@ -26,7 +27,8 @@ func newPermanentRefusal(format string, arguments ...any) *refusal {
 	return &refusal{reason: fmt.Sprintf(format, arguments...), isPermanent: true}
 }
 
-func isPermanentRefusal(err error) bool {
+// IsPermanentRefusal reports whether err ends the process.
+func IsPermanentRefusal(err error) bool {
 	refused, isRefused := errors.AsType[*refusal](err)
 	return isRefused && refused.isPermanent
 }
@@ -45,15 +47,15 @@ type applicant struct {
 }
 
 // newApplicant describes a starting node whose record in the store is stored.
-func (b *storeBinding) newApplicant(stored cluster.Record) (applicant, error) {
-	result := applicant{storeURL: b.settings.StoreURL, accepted: b.clusterRecord.Load(), lastURL: b.getState().StoreURL}
+func newApplicant(b *datadir.Binding, storeURL string, stored cluster.Record) (applicant, error) {
+	result := applicant{storeURL: storeURL, accepted: b.GetClusterRecord(), lastURL: b.GetState().StoreURL}
 	if result.lastURL != "" {
 		result.isUpgrading = result.accepted == nil && clusterrecord.IsSameURL(result.lastURL, result.storeURL)
 		return result, nil
 	}
 	// The first release wrote no binding.
-	logs, err := b.listDirectory("log")
-	result.isUpgrading = len(logs) > 0 && stored.Node != "" && stored.MaxFormat < formatgate.RecordFormat
+	hasLog, err := b.HasOwnLog()
+	result.isUpgrading = hasLog && stored.Node != "" && stored.MaxFormat < formatgate.RecordFormat
 	return result, err
 }
 
@@ -64,7 +66,7 @@ func (a applicant) checkRecord(observed clusterrecord.Observation) error {
 			return nil
 		}
 		return a.newMismatch("%v: the bucket has no cluster record, and store_url was %s. Correct it: "+
-			"a cluster changes its bucket only by `bilberry store promote`", errWrongStore, a.lastURL)
+			"a cluster changes its bucket only by `bilberry store promote`", datadir.ErrWrongStore, a.lastURL)
 	}
 	if refused := cmp.Or(a.checkState(observed.Stored.Record), a.checkCluster(observed.Stored.Record), a.checkLocation(observed)); refused != nil {
 		return refused
@@ -113,12 +115,12 @@ func (a applicant) checkCluster(record clusterrecord.Record) *refusal {
 	switch {
 	case a.accepted != nil && a.accepted.ClusterID != record.ClusterID:
 		return a.newMismatch("%v: the bucket belongs to cluster %s, and data_dir to cluster %s. %s",
-			errWrongStore, record.ClusterID, a.accepted.ClusterID, remedy)
+			datadir.ErrWrongStore, record.ClusterID, a.accepted.ClusterID, remedy)
 	case a.accepted != nil && a.accepted.StoreEpoch > record.StoreEpoch:
 		return a.newMismatch("the bucket has store epoch %d, and data_dir has worked in epoch %d, so the cluster has left this bucket. "+
 			"Set store_url to %s", record.StoreEpoch, a.accepted.StoreEpoch, a.accepted.URLs[0])
 	case a.accepted == nil && a.lastURL != "" && (record.StoreEpoch > 1 || !a.isUpgrading && !record.HasURL(a.lastURL)):
-		return a.newMismatch("%v: an earlier release has used it at %s, which is not this cluster's bucket. %s", errWrongStore, a.lastURL, remedy)
+		return a.newMismatch("%v: an earlier release has used it at %s, which is not this cluster's bucket. %s", datadir.ErrWrongStore, a.lastURL, remedy)
 	}
 	return nil
 }
@@ -145,4 +147,13 @@ func (a applicant) checkLocation(observed clusterrecord.Observation) *refusal {
 	}
 	return a.newMismatch("the cluster record lists only %q. If store_url is another name of that bucket, run "+
 		"`bilberry store add-url --store '%s' '%s'`. If it is a copy, run `bilberry cluster recover`", record.URLs, record.URLs[0], a.storeURL)
+}
+
+// IsRefusal reports whether err is a conclusive result of a check, and no failure to read the record.
+func IsRefusal(err error) bool { return errors.As(err, new(*refusal)) }
+
+// IsFrozen reports whether err is the refusal of a bucket that `store promote` is moving.
+func IsFrozen(err error) bool {
+	refused, isRefused := errors.AsType[*refusal](err)
+	return isRefused && refused.state == clusterrecord.StateFrozen
 }

@@ -1,4 +1,5 @@
-package node
+// Package acceptloss reports the logs that wait for an operator, and continues their tenants once that accepts a loss.
+package acceptloss
 
 import (
 	"cmp"
@@ -8,6 +9,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,6 +17,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/ownership"
 	"bilberry.dev/bilberry/internal/format/manifest"
@@ -23,58 +26,89 @@ import (
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
-// verifyConcurrency bounds the restores that look for damaged tenants.
-const verifyConcurrency = 4
+const (
+	// verifyConcurrency bounds the restores that look for damaged tenants.
+	verifyConcurrency = 4
+	readConcurrency   = 64
+)
 
 var errLogIsSafe = errors.New("its log is live, sealed, or recoverable without loss")
 
-func (b backend) AcceptLoss(ctx context.Context, nodeID string, dryRun bool) (adminapi.AcceptLossResult, error) {
+// Nodes finds and probes the nodes of the cluster.
+type Nodes interface {
+	FindNode(ctx context.Context, node string) (cluster.Record, error)
+	Probe(ctx context.Context, node string, maxAge time.Duration) (cluster.Status, error)
+}
+
+// Claims claims the tenants that a failover has left without an owner.
+type Claims interface {
+	ClaimDamagedTenant(ctx context.Context, unclaimed *manifest.Manifest) error
+}
+
+// Logs recovers the log of a stream from its copies.
+type Logs interface {
+	AssessLoss(ctx context.Context, id chain.StreamID) (replication.Report, error)
+	Recover(ctx context.Context, id chain.StreamID, acceptLoss bool) (replication.Report, error)
+}
+
+// Acceptor implements `node accept-loss`.
+type Acceptor struct {
+	Store objectstore.Store
+	// FS holds the temporary files of the restores that look for damage.
+	FS     vfs.FS
+	Nodes  Nodes
+	Claims Claims
+	Logs   Logs
+}
+
+// AcceptLoss lists what is at stake on the node nodeID, and continues its tenants without that unless dryRun is set.
+func (a Acceptor) AcceptLoss(ctx context.Context, nodeID string, dryRun bool) (adminapi.AcceptLossResult, error) {
 	result := adminapi.AcceptLossResult{Node: nodeID, DryRun: dryRun}
-	record, err := b.membership.FindNode(ctx, nodeID)
+	record, err := a.Nodes.FindNode(ctx, nodeID)
 	if err != nil {
 		return result, err
 	}
-	hasLostIndex, err := b.acceptLostIndexes(ctx, record, &result)
+	hasLostIndex, err := a.acceptLostIndexes(ctx, record, &result)
 	if err != nil {
 		return result, err
 	}
 	// One tenant that cannot be claimed must not keep the log's other tenants unavailable.
-	claimErr := b.acceptDamagedTenants(ctx, record, &result)
-	err = b.acceptLogLoss(ctx, record, &result)
+	claimErr := a.acceptDamagedTenants(ctx, record, &result)
+	err = a.acceptLogLoss(ctx, record, &result)
 	hasOtherLoss := hasLostIndex || claimErr != nil || len(result.DamagedTenants) > 0
 	if errors.Is(err, errLogIsSafe) && hasOtherLoss || stream.IsIndexLost(err) && hasLostIndex && dryRun {
 		err = nil
 	}
 	if err == nil && !dryRun {
-		b.updateSurvivingTxids(ctx, result.Tenants)
+		a.updateSurvivingTxids(ctx, result.Tenants)
 	}
-	slices.SortFunc(result.Tenants, func(a, b adminapi.TenantAtRisk) int { return cmp.Compare(a.Name, b.Name) })
+	slices.SortFunc(result.Tenants, func(x, y adminapi.TenantAtRisk) int { return cmp.Compare(x.Name, y.Name) })
 	return result, cmp.Or(err, claimErr)
 }
 
 // acceptLogLoss seals the log of the node of record without a quorum, unless result.DryRun is set.
-func (b backend) acceptLogLoss(ctx context.Context, record cluster.Record, result *adminapi.AcceptLossResult) error {
-	report, err := b.replication.AssessLoss(ctx, record.Stream())
+func (a Acceptor) acceptLogLoss(ctx context.Context, record cluster.Record, result *adminapi.AcceptLossResult) error {
+	report, err := a.Logs.AssessLoss(ctx, record.Stream())
 	switch {
 	case errors.Is(err, replication.ErrOwnerAlive) || err == nil && (report.Sealed || report.HasQuorum):
 		return failure.Errorf(failure.Conflict, "no loss is at stake on node %s: %w, and no damaged tenant waits for it", result.Node, errLogIsSafe)
 	case err != nil && !errors.Is(err, replication.ErrNoQuorum):
 		return err
 	}
-	if err := b.findTenantsAtRisk(ctx, record.Stream(), result); err != nil || result.DryRun {
+	if err := a.findTenantsAtRisk(ctx, record.Stream(), result); err != nil || result.DryRun {
 		return err
 	}
-	_, err = b.replication.Recover(ctx, record.Stream(), true)
+	_, err = a.Logs.Recover(ctx, record.Stream(), true)
 	return err
 }
 
 // updateSurvivingTxids follows a seal, which may have repaired packs and published commits from the remaining copies.
-func (b backend) updateSurvivingTxids(ctx context.Context, tenants []adminapi.TenantAtRisk) {
+func (a Acceptor) updateSurvivingTxids(ctx context.Context, tenants []adminapi.TenantAtRisk) {
 	var group errgroup.Group
 	group.SetLimit(readConcurrency)
 	for index, tenant := range tenants {
 		group.Go(func() error {
-			txid, err := b.readSurvivingTxid(ctx, tenant)
+			txid, err := a.readSurvivingTxid(ctx, tenant)
 			if err == nil {
 				tenants[index].BackupTxid = txid
 			}
@@ -86,8 +120,8 @@ func (b backend) updateSurvivingTxids(ctx context.Context, tenants []adminapi.Te
 	}
 }
 
-func (b backend) readSurvivingTxid(ctx context.Context, tenant adminapi.TenantAtRisk) (chain.Txid, error) {
-	reader, err := restore.Open(ctx, b.store, tenant.ID)
+func (a Acceptor) readSurvivingTxid(ctx context.Context, tenant adminapi.TenantAtRisk) (chain.Txid, error) {
+	reader, err := restore.Open(ctx, a.Store, tenant.ID)
 	if err != nil {
 		return 0, err
 	}
@@ -110,8 +144,8 @@ func findLastReadableTxid(ctx context.Context, reader *restore.Reader) (chain.Tx
 
 // acceptDamagedTenants adds the tenants that wait for the files on the node of record
 // to result, and gives them other owners unless result.DryRun is set.
-func (b backend) acceptDamagedTenants(ctx context.Context, record cluster.Record, result *adminapi.AcceptLossResult) error {
-	manifests, err := ownership.ListUnclaimedTenants(ctx, b.store, record.Stream())
+func (a Acceptor) acceptDamagedTenants(ctx context.Context, record cluster.Record, result *adminapi.AcceptLossResult) error {
+	manifests, err := ownership.ListUnclaimedTenants(ctx, a.Store, record.Stream())
 	if err != nil {
 		return err
 	}
@@ -120,7 +154,7 @@ func (b backend) acceptDamagedTenants(ctx context.Context, record cluster.Record
 	group.SetLimit(verifyConcurrency)
 	for _, unclaimed := range slices.DeleteFunc(manifests, (*manifest.Manifest).IsTombstone) {
 		group.Go(func() error {
-			_, err := restore.NewReader(b.store, unclaimed, nil).Verify(ctx, chain.Point{}, restore.Options{FS: b.files})
+			_, err := restore.NewReader(a.Store, unclaimed, nil).Verify(ctx, chain.Point{}, restore.Options{FS: a.FS})
 			if !failure.IsDamage(err) {
 				return err
 			}
@@ -130,17 +164,17 @@ func (b backend) acceptDamagedTenants(ctx context.Context, record cluster.Record
 			if result.DryRun {
 				return nil
 			}
-			return b.reassigner.ClaimDamagedTenant(ctx, unclaimed)
+			return a.Claims.ClaimDamagedTenant(ctx, unclaimed)
 		})
 	}
 	err = group.Wait()
-	slices.SortFunc(result.DamagedTenants, func(a, b adminapi.DamagedTenant) int { return cmp.Compare(a.Name, b.Name) })
+	slices.SortFunc(result.DamagedTenants, func(x, y adminapi.DamagedTenant) int { return cmp.Compare(x.Name, y.Name) })
 	return err
 }
 
 // findTenantsAtRisk adds the tenants that the stream owns to result.
-func (b backend) findTenantsAtRisk(ctx context.Context, id chain.StreamID, result *adminapi.AcceptLossResult) error {
-	index, err := stream.ReadPublishedIndex(ctx, b.store, id)
+func (a Acceptor) findTenantsAtRisk(ctx context.Context, id chain.StreamID, result *adminapi.AcceptLossResult) error {
+	index, err := stream.ReadPublishedIndex(ctx, a.Store, id)
 	if err != nil {
 		return err
 	}
@@ -148,7 +182,7 @@ func (b backend) findTenantsAtRisk(ctx context.Context, id chain.StreamID, resul
 		result.SafeUntil = index.ClosedTime.AsTime()
 	}
 	// Only the lost log may name a tenant that joined recently, and only the index one whose manifest is damaged.
-	manifests, err := ownership.FindOwnedManifests(ctx, b.store, id)
+	manifests, err := ownership.FindOwnedManifests(ctx, a.Store, id)
 	if err != nil {
 		return err
 	}
@@ -163,7 +197,7 @@ func (b backend) findTenantsAtRisk(ctx context.Context, id chain.StreamID, resul
 	group.SetLimit(readConcurrency)
 	for _, tenantID := range candidates {
 		group.Go(func() error {
-			tenant, isAtRisk, err := b.assessTenant(ctx, id, tenantID)
+			tenant, isAtRisk, err := a.assessTenant(ctx, id, tenantID)
 			if isAtRisk {
 				mutex.Lock()
 				defer mutex.Unlock()
@@ -181,8 +215,8 @@ func (b backend) findTenantsAtRisk(ctx context.Context, id chain.StreamID, resul
 }
 
 // assessTenant reports whether the stream id may own tenantID. With an error, tenant has the fields that are known.
-func (b backend) assessTenant(ctx context.Context, id chain.StreamID, tenantID chain.TenantID) (tenant adminapi.TenantAtRisk, isAtRisk bool, err error) {
-	reader, err := restore.Open(ctx, b.store, tenantID)
+func (a Acceptor) assessTenant(ctx context.Context, id chain.StreamID, tenantID chain.TenantID) (tenant adminapi.TenantAtRisk, isAtRisk bool, err error) {
+	reader, err := restore.Open(ctx, a.Store, tenantID)
 	if errors.Is(err, objectstore.ErrNotFound) || err == nil && (reader.Manifest().Owner.Stream != id || reader.Manifest().IsTombstone()) {
 		return tenant, false, nil
 	}

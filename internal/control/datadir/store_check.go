@@ -1,9 +1,10 @@
-package node
+package datadir
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 
 	"bilberry.dev/bilberry/internal/base/chain"
@@ -17,24 +18,24 @@ import (
 	"bilberry.dev/bilberry/internal/store/register"
 )
 
-// errWrongStore reports a store that lacks what the data directory knows of it. A node that went
+// ErrWrongStore reports a store that lacks what the data directory knows of it. A node that went
 // on would take the store for the truth, and replace or remove newer databases and logs.
-var errWrongStore = errors.New("data_dir does not belong to this store")
+var ErrWrongStore = errors.New("data_dir does not belong to this store")
 
-func (b *storeBinding) newWrongStoreError(format string, arguments ...any) error {
+func (b *Binding) newWrongStoreError(format string, arguments ...any) error {
 	previous := ""
-	if url := b.getState().StoreURL; url != "" && url != b.settings.StoreURL {
+	if url := b.GetState().StoreURL; url != "" && url != b.settings.StoreURL {
 		previous = ", and was " + url
 	}
 	return fmt.Errorf("%w: %s; store_url is %s%s. Nothing in %s was changed. Keep it, since it may hold the only "+
 		"copy of its tenants, and correct store_url or put the store's objects back",
-		errWrongStore, fmt.Sprintf(format, arguments...), b.settings.StoreURL, previous, b.settings.DataDir)
+		ErrWrongStore, fmt.Sprintf(format, arguments...), b.settings.StoreURL, previous, b.settings.DataDir)
 }
 
-// checkStore returns errWrongStore if store is empty, another cluster's or an outdated copy. It only reads.
+// CheckStore returns ErrWrongStore if store is empty, another cluster's or an outdated copy. It only reads.
 // stored is the node's record in store, or zero.
-func (b *storeBinding) checkStore(ctx context.Context, store objectstore.Store, stored cluster.Record) error {
-	state := b.getState()
+func (b *Binding) CheckStore(ctx context.Context, store objectstore.Store, stored cluster.Record) error {
+	state := b.GetState()
 	if state.RegistrationID == "" || state.RegistrationID != stored.RegistrationID {
 		if err := b.checkTenants(ctx, store, state, stored); err != nil {
 			return err
@@ -48,7 +49,7 @@ func (b *storeBinding) checkStore(ctx context.Context, store objectstore.Store, 
 
 // checkTenants identifies the cluster by its tenants, whose ids are random. The registration cannot
 // if the first release wrote the record or the directory, or if the record has been destroyed.
-func (b *storeBinding) checkTenants(ctx context.Context, store objectstore.Store, state bindingState, stored cluster.Record) error {
+func (b *Binding) checkTenants(ctx context.Context, store objectstore.Store, state State, stored cluster.Record) error {
 	tenants, err := localcopy.ListCreatedTenants(b.files, b.settings.DataDir)
 	if err != nil {
 		return err
@@ -73,7 +74,7 @@ func (b *storeBinding) checkTenants(ctx context.Context, store objectstore.Store
 	return b.newWrongStoreError("the store has none of the directory's %d tenants, such as %s", len(tenants), tenants[0])
 }
 
-func (b *storeBinding) checkStream(ctx context.Context, store objectstore.Store, state bindingState, stored cluster.Record) error {
+func (b *Binding) checkStream(ctx context.Context, store objectstore.Store, state State, stored cluster.Record) error {
 	position := state.Stream
 	id := chain.StreamID{Node: b.settings.NodeID, Number: position.Number}
 	// A pack that is absent at the same URL is lost, and recovery from the logs replaces it.
@@ -111,7 +112,7 @@ func (b *storeBinding) checkStream(ctx context.Context, store objectstore.Store,
 		// A seal that another node wrote to an outdated copy takes the slot of a missing pack.
 		expectedMark = max(expectedMark, position.StoredMark+1)
 	}
-	if mark, found := findMark(index, position.Epoch); found && mark < expectedMark {
+	if mark, found := FindMark(index, position.Epoch); found && mark < expectedMark {
 		return b.newWrongStoreError("epoch %d of stream %s ends at pack %d, expected at least %d, so the store is an outdated copy",
 			position.Epoch, id, mark, expectedMark)
 	}
@@ -123,16 +124,16 @@ func (b *storeBinding) checkStream(ctx context.Context, store objectstore.Store,
 }
 
 // hasOtherWriter reports whether the epoch of position is, in index, not the one that this data directory wrote.
-func hasOtherWriter(index pack.Index, position streamPosition) bool {
+func hasOtherWriter(index pack.Index, position StreamPosition) bool {
 	if index.Epoch == position.Epoch {
 		return position.WriterID != 0 && index.WriterID != position.WriterID && index.WriterID != stream.UnknownWriterID
 	}
-	mark, found := findMark(index, position.Epoch)
+	mark, found := FindMark(index, position.Epoch)
 	return found && position.HasStopMarker && mark != position.StoredMark
 }
 
-// findMark returns the sequence of the last pack of epoch that index covers.
-func findMark(index pack.Index, epoch uint64) (mark uint64, found bool) {
+// FindMark returns the sequence of the last pack of epoch that index covers.
+func FindMark(index pack.Index, epoch uint64) (mark uint64, found bool) {
 	for _, seal := range index.Seals {
 		if seal.Epoch == epoch {
 			return seal.Sequence, true
@@ -141,10 +142,10 @@ func findMark(index pack.Index, epoch uint64) (mark uint64, found bool) {
 	return index.Mark, index.Epoch == epoch
 }
 
-// checkPeers returns an error while former peers use a clone of the bucket that has kept its anchors, or this node does.
+// CheckPeers returns an error while former peers use a clone of the bucket that has kept its anchors, or this node does.
 // No content shows which is the original, and each side would take over the tenants of the other.
-func (b *storeBinding) checkPeers(peers cluster.Reachability) error {
-	knownPeers := b.getState().PeerNodes
+func (b *Binding) CheckPeers(peers cluster.Reachability) error {
+	knownPeers := b.GetState().PeerNodes
 	isKnown := func(node string) bool { return slices.Contains(knownPeers, node) }
 	formerPeers := slices.DeleteFunc(slices.Clone(peers.ClonedStoreNodes), func(node string) bool { return !isKnown(node) })
 	// Among nodes that all start, the smaller side waits, and so do equal ones.
@@ -153,4 +154,25 @@ func (b *storeBinding) checkPeers(peers cluster.Reachability) error {
 			"correct store_url here, or stop those nodes if their store is the wrong one", formerPeers)
 	}
 	return nil
+}
+
+// FindUnsealedLog returns the epoch of the newest own log that has files, unless a clean stop has recorded its seal.
+func (b *Binding) FindUnsealedLog() (position StreamPosition, isFound bool, err error) {
+	names, err := b.listDirectory("log")
+	if err != nil {
+		return position, false, err
+	}
+	for _, name := range slices.Backward(names) {
+		if _, err := fmt.Sscanf(name, "%d-%d", &position.Number, &position.Epoch); err != nil {
+			continue
+		}
+		if files, err := b.listDirectory(filepath.Join("log", name)); err != nil {
+			return position, false, err
+		} else if len(files) > 0 {
+			saved := b.GetState().Stream
+			isSealed := !saved.IsOpen && saved.StoredMark > 0 && saved.Number == position.Number && saved.Epoch >= position.Epoch
+			return position, !isSealed, nil
+		}
+	}
+	return position, false, nil
 }

@@ -1,4 +1,4 @@
-package node
+package acceptloss
 
 import (
 	"context"
@@ -25,8 +25,8 @@ const (
 	blockedLogLifetime = 30 * time.Second
 )
 
-// blockedLogs tracks the logs that this node has failed to recover for lack of a quorum, and their tenants.
-type blockedLogs struct {
+// BlockedLogs tracks the logs that this node has failed to recover for lack of a quorum, and their tenants.
+type BlockedLogs struct {
 	lifetime context.Context
 	store    objectstore.Store
 
@@ -40,11 +40,13 @@ type blockedLog struct {
 	tenantNames []string
 }
 
-func newBlockedLogs(lifetime context.Context, store objectstore.Store) *blockedLogs {
-	return &blockedLogs{lifetime: lifetime, store: store, byOwner: map[string]*blockedLog{}}
+// NewBlockedLogs returns a tracker whose reads end with lifetime.
+func NewBlockedLogs(lifetime context.Context, store objectstore.Store) *BlockedLogs {
+	return &BlockedLogs{lifetime: lifetime, store: store, byOwner: map[string]*blockedLog{}}
 }
 
-func (b *blockedLogs) addReport(report replication.Report) {
+// AddReport follows a recovery that has found no quorum.
+func (b *BlockedLogs) AddReport(report replication.Report) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	blocked := b.byOwner[report.Stream.Node]
@@ -61,7 +63,7 @@ func (b *blockedLogs) addReport(report replication.Report) {
 }
 
 // refreshLog reads the names of the log's tenants, and reports whether they still wait.
-func (b *blockedLogs) refreshLog(blocked *blockedLog) bool {
+func (b *BlockedLogs) refreshLog(blocked *blockedLog) bool {
 	b.mutex.Lock()
 	report, names := blocked.report, blocked.tenantNames
 	b.mutex.Unlock()
@@ -80,21 +82,21 @@ func (b *blockedLogs) refreshLog(blocked *blockedLog) bool {
 	return true
 }
 
-// addProblems adds each blocked log to health.
-func (b *blockedLogs) addProblems(health *adminapi.Health) {
+// AddProblems adds each blocked log to health.
+func (b *BlockedLogs) AddProblems(health *adminapi.Health) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for _, owner := range slices.Sorted(maps.Keys(b.byOwner)) {
 		if blocked := b.byOwner[owner]; len(blocked.tenantNames) > 0 {
 			health.WaitingTenants = append(health.WaitingTenants, blocked.tenantNames...)
 			health.Problems = append(health.Problems, fmt.Sprintf("%d tenants wait for the recovery of the log of node %s: %s",
-				len(blocked.tenantNames), owner, describeRemedy(blocked.report)))
+				len(blocked.tenantNames), owner, DescribeRemedy(blocked.report)))
 		}
 	}
 }
 
-// describeRemedy tells an operator how to end the wait of a recovery that has no quorum.
-func describeRemedy(report replication.Report) string {
+// DescribeRemedy tells an operator how to end the wait of a recovery that has no quorum.
+func DescribeRemedy(report replication.Report) string {
 	unreachable := report.ListNodes(protocol.ConditionUnreachable)
 	acceptance := fmt.Sprintf("bilberry node accept-loss %s --dry-run", report.Stream.Node)
 	switch {

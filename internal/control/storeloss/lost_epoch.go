@@ -1,4 +1,4 @@
-package node
+package storeloss
 
 import (
 	"context"
@@ -51,13 +51,13 @@ type epochOutcome struct {
 }
 
 // askForOutcomes is call, and fails if a node has learned of another that was not asked.
-func (n *node) askForOutcomes(
+func (r *Rebuilder) askForOutcomes(
 	ctx context.Context, request epochOutcomeRequest,
 	call func(context.Context, *cluster.Membership, peer.Method[epochOutcomeRequest, epochOutcome], epochOutcomeRequest) (outcomeReplies, error),
 ) (outcomeReplies, error) {
-	replies, err := call(ctx, n.membership, epochOutcomeMethod, request)
+	replies, err := call(ctx, r.Membership, epochOutcomeMethod, request)
 	for _, outcome := range replies.Responses {
-		if n.membership.AddKnownNodes(outcome.KnownNodes) && err == nil {
+		if r.Membership.AddKnownNodes(outcome.KnownNodes) && err == nil {
 			err = errors.New("the other nodes know of a node that has not been asked yet")
 		}
 	}
@@ -67,8 +67,8 @@ func (n *node) askForOutcomes(
 type outcomeReplies = cluster.Replies[epochOutcome]
 
 // checkGapIsCertain precedes a rewrite with a loss. A cached index without that loss lasts a minute.
-func (n *node) checkGapIsCertain(ctx context.Context, id chain.StreamID, replies outcomeReplies) error {
-	own, _ := n.packs.ReadAbandonedIndex(ctx, id)
+func (r *Rebuilder) checkGapIsCertain(ctx context.Context, id chain.StreamID, replies outcomeReplies) error {
+	own, _ := r.Packs.ReadAbandonedIndex(ctx, id)
 	if lacksLoss(own) || slices.ContainsFunc(replies.Responses, func(outcome epochOutcome) bool { return outcome.ClaimsWithoutGap }) {
 		return fmt.Errorf("nodes %q may have committed to the tenants of stream %s, and an index of that stream without this loss is still in use",
 			replies.SilentNodes, id)
@@ -80,58 +80,40 @@ func lacksLoss(abandoned *pack.Index) bool {
 	return abandoned != nil && abandoned.FindLoss(abandoned.Epoch) == nil
 }
 
-func (n *node) reportEpochOutcome(ctx context.Context, request epochOutcomeRequest) (outcome epochOutcome, err error) {
+func (r *Rebuilder) reportEpochOutcome(ctx context.Context, request epochOutcomeRequest) (outcome epochOutcome, err error) {
 	if !request.IgnoresIndex {
-		if _, err := stream.ReadIndex(ctx, n.store, request.Stream); !stream.IsIndexLost(err) {
+		if _, err := stream.ReadIndex(ctx, r.Store, request.Stream); !stream.IsIndexLost(err) {
 			return epochOutcome{IsContinued: true}, err
 		}
-		outcome.IsContinued = n.replication.KnowsLaterEpoch(request.Stream, request.Epoch)
+		outcome.IsContinued = r.Logs.KnowsLaterEpoch(request.Stream, request.Epoch)
 	}
 	// These checks have the order of the steps of a claim, so none passes unseen.
-	cached, _ := n.packs.ReadAbandonedIndex(ctx, request.Stream)
-	outcome.IsAbandoned, outcome.ClaimsWithoutGap, outcome.KnownNodes = cached != nil, lacksLoss(cached), n.membership.ListKnownNodes()
-	outcome.TakenTenants, err = n.listTakenTenants(request.Tenants)
+	cached, _ := r.Packs.ReadAbandonedIndex(ctx, request.Stream)
+	outcome.IsAbandoned, outcome.ClaimsWithoutGap, outcome.KnownNodes = cached != nil, lacksLoss(cached), r.Membership.ListKnownNodes()
+	outcome.TakenTenants, err = r.listTakenTenants(request.Tenants)
 	return outcome, err
 }
 
-// registerAfterEpoch is registerNode once the incarnation ended has stopped.
-func (n *node) registerAfterEpoch(ctx context.Context, ended *incarnation) (err error) {
-	for range 2 { // The bucket may be emptied between the two steps.
-		if err = n.recreateLostEpoch(ctx, ended); err == nil {
-			err = n.registerNode(ctx)
-		}
-		if !errors.Is(err, errWrongStore) {
-			break
-		}
-	}
-	return err
-}
-
-// isLastEpoch is false if ended is nil, or this process has begun a later stream or epoch.
-func (n *node) isLastEpoch(ended *incarnation) bool {
-	return ended != nil && n.membership.Self().Stream() == ended.writer.ID() && n.binding.getState().Stream.Epoch == ended.writer.Epoch()
-}
-
-// recreateLostEpoch writes the records of the stopped incarnation ended again, if the store has lost its index.
-func (n *node) recreateLostEpoch(ctx context.Context, ended *incarnation) error {
-	request := epochOutcomeRequest{Stream: ended.writer.ID(), Epoch: ended.writer.Epoch(), Tenants: tenant.ManifestVersions{}}
-	index, err := stream.ReadIndex(ctx, n.store, request.Stream)
-	if err == nil && index.Epoch == request.Epoch && index.WriterID == ended.writer.GetWriterID() {
-		return n.recreateLostRecord(ctx)
+// RecreateLostEpoch writes the records of the stopped epoch ended again, if the store has lost its index.
+func (r *Rebuilder) RecreateLostEpoch(ctx context.Context, ended *Epoch) error {
+	request := epochOutcomeRequest{Stream: ended.Writer.ID(), Epoch: ended.Writer.Epoch(), Tenants: tenant.ManifestVersions{}}
+	index, err := stream.ReadIndex(ctx, r.Store, request.Stream)
+	if err == nil && index.Epoch == request.Epoch && index.WriterID == ended.Writer.GetWriterID() {
+		return r.recreateLostRecord(ctx)
 	} else if !stream.IsIndexLost(err) {
 		return err
 	}
-	manifests := slices.DeleteFunc(ended.tenants.ListLastManifests(), func(last *catalog.Verified) bool {
+	manifests := slices.DeleteFunc(ended.Tenants.ListLastManifests(), func(last *catalog.Verified) bool {
 		return last.Manifest.Owner.Stream != request.Stream
 	})
 	for _, last := range manifests {
 		request.Tenants[last.Manifest.Tenant] = last.GetVersion()
 	}
-	stored, err := n.membership.ReadOwnRecord(ctx)
-	if err != nil || stored.RegistrationID != "" && stored.RegistrationID != n.membership.Self().RegistrationID {
-		return err // checkStore refuses the store of another cluster.
+	stored, err := r.Membership.ReadOwnRecord(ctx)
+	if err != nil || stored.RegistrationID != "" && stored.RegistrationID != r.Membership.Self().RegistrationID {
+		return err // the check of the store refuses the store of another cluster.
 	}
-	replies, err := n.askForOutcomes(ctx, request, cluster.CallPossibleOwners)
+	replies, err := r.askForOutcomes(ctx, request, cluster.CallPossibleOwners)
 	if err != nil {
 		return fmt.Errorf("the store has lost stream %s, and only the other nodes know whether they have taken its tenants. "+
 			"Do not restart this node; if another is gone for good, run `bilberry node remove` for it: %w", request.Stream, err)
@@ -149,50 +131,52 @@ func (n *node) recreateLostEpoch(ctx context.Context, ended *incarnation) error 
 	// A silent node may have taken a tenant and published commits, whose txids must get no second meaning.
 	hasUnknownSuccessor := len(replies.SilentNodes) > 0
 	if hasUnknownSuccessor {
-		if err := n.checkGapIsCertain(ctx, request.Stream, replies); err != nil {
+		if err := r.checkGapIsCertain(ctx, request.Stream, replies); err != nil {
 			return err
 		}
 	}
 	slog.Error("the store has lost an ended epoch, which is rewritten from memory",
 		"stream", request.Stream, "abandoned", isAbandoned, "silent_nodes", replies.SilentNodes)
-	n.router.ReportStoreLoss()
-	if _, err := n.membership.Register(ctx, func(*cluster.Record) {}); err != nil {
+	r.Router.ReportStoreLoss()
+	if _, err := r.Membership.Register(ctx, func(*cluster.Record) {}); err != nil {
 		return err
 	}
-	if err := errors.Join(n.membership.RegisterAlias(ctx), n.recreateManifests(ctx, manifests)); err != nil {
+	if err := errors.Join(r.Membership.RegisterAlias(ctx), r.recreateManifests(ctx, manifests)); err != nil {
 		return err
 	}
-	return n.retryStartupStep(ctx, func(ctx context.Context) error { return n.sealLostEpoch(ctx, ended, isAbandoned, hasUnknownSuccessor) })
+	return r.RetryStep(ctx, func(ctx context.Context) error {
+		return r.sealLostEpoch(ctx, ended, isAbandoned, hasUnknownSuccessor)
+	})
 }
 
-// recreateLostRecord keeps checkStore from refusing a store that has this process's index, but neither its record nor its tenants.
-func (n *node) recreateLostRecord(ctx context.Context) error {
-	if stored, err := n.membership.ReadOwnRecord(ctx); err != nil || stored.Node != "" {
+// recreateLostRecord keeps the check of the store from refusing a store that has this process's index, but neither its record nor its tenants.
+func (r *Rebuilder) recreateLostRecord(ctx context.Context) error {
+	if stored, err := r.Membership.ReadOwnRecord(ctx); err != nil || stored.Node != "" {
 		return err
 	}
-	n.router.ReportStoreLoss()
-	if _, err := n.membership.RepairOwnRecord(ctx); err != nil {
+	r.Router.ReportStoreLoss()
+	if _, err := r.Membership.RepairOwnRecord(ctx); err != nil {
 		return err
 	}
-	return n.membership.RegisterAlias(ctx)
+	return r.Membership.RegisterAlias(ctx)
 }
 
 // sealLostEpoch ends the epoch at its last durable frame. A lost seal covered that, and a successor may have reused later txids.
-func (n *node) sealLostEpoch(ctx context.Context, ended *incarnation, isAbandoned, hasUnknownSuccessor bool) error {
-	id, epoch := ended.writer.ID(), ended.writer.Epoch()
-	n.replication.WithholdOwnLog(id, epoch)
-	if err := ended.writer.RecreateEndedIndex(ctx, isAbandoned, hasUnknownSuccessor); err != nil {
+func (r *Rebuilder) sealLostEpoch(ctx context.Context, ended *Epoch, isAbandoned, hasUnknownSuccessor bool) error {
+	id, epoch := ended.Writer.ID(), ended.Writer.Epoch()
+	r.Logs.WithholdOwnLog(id, epoch)
+	if err := ended.Writer.RecreateEndedIndex(ctx, isAbandoned, hasUnknownSuccessor); err != nil {
 		return err
 	}
-	return n.replication.SealFromOwnLog(ctx, id, epoch, max(ended.leader.DurableOffset(), ended.writer.GetScannedOffset()))
+	return r.Logs.SealFromOwnLog(ctx, id, epoch, max(ended.Leader.DurableOffset(), ended.Writer.GetScannedOffset()))
 }
 
-func (n *node) recreateManifests(ctx context.Context, manifests []*catalog.Verified) error {
+func (r *Rebuilder) recreateManifests(ctx context.Context, manifests []*catalog.Verified) error {
 	var group errgroup.Group
 	group.SetLimit(manifestRecreationConcurrency)
 	for _, last := range manifests {
 		group.Go(func() error {
-			if _, err := catalog.RecreateManifest(ctx, n.store, last, last.Manifest); !errors.Is(err, register.ErrConflict) {
+			if _, err := catalog.RecreateManifest(ctx, r.Store, last, last.Manifest); !errors.Is(err, register.ErrConflict) {
 				return err
 			}
 			return nil

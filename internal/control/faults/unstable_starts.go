@@ -1,4 +1,4 @@
-package node
+package faults
 
 import (
 	"fmt"
@@ -12,8 +12,8 @@ import (
 
 const (
 	unstableStartsFileName = "unstable-starts"
-	// An epoch is stable once it has served for stableDuration, or has ended in a clean stop.
-	stableDuration    = 10 * time.Second
+	// StableDuration is how long an epoch must serve to count as stable.
+	StableDuration    = 10 * time.Second
 	maxUnstableStarts = 5
 )
 
@@ -55,5 +55,5 @@ func (s *unstableStarts) check() error {
 	if s.count < maxUnstableStarts {
 		return nil
 	}
-	return fmt.Errorf("%d epochs in a row have ended before they served for %s", s.count, stableDuration)
+	return fmt.Errorf("%d epochs in a row have ended before they served for %s", s.count, StableDuration)
 }

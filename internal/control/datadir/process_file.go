@@ -1,4 +1,4 @@
-package node
+package datadir
 
 import (
 	"bytes"
@@ -22,8 +22,8 @@ const (
 	processFileSize = 512
 )
 
-// continueLineage makes the process of location the successor of those that the data directory has recorded.
-func (b *storeBinding) continueLineage(location *peer.Location) {
+// ContinueLineage makes the process of location the successor of those that the data directory has recorded.
+func (b *Binding) ContinueLineage(location *peer.Location) peer.Lineage {
 	var predecessor peer.Lineage
 	if content, err := vfs.ReadFile(b.files, filepath.Join(b.settings.DataDir, processFileName)); err == nil {
 		_ = json.Unmarshal(content, &predecessor) // Without the file, the binding has all but the latest ids.
@@ -36,11 +36,12 @@ func (b *storeBinding) continueLineage(location *peer.Location) {
 		}
 	}
 	b.lineage = location.SetPredecessor(predecessor)
+	return b.lineage
 }
 
-// saveProcessID precedes a registration that replaces registeredID, which it keeps in case that fails.
+// SaveProcessID precedes a registration that replaces registeredID, which it keeps in case that fails.
 // A failure of the file only makes peers wait until the next process has registered.
-func (b *storeBinding) saveProcessID(registeredID string) {
+func (b *Binding) SaveProcessID(registeredID string) {
 	ids := slices.Clone(b.lineage[:1])
 	if registeredID == ids[0] {
 		return
@@ -52,7 +53,7 @@ func (b *storeBinding) saveProcessID(registeredID string) {
 	}
 }
 
-func (b *storeBinding) writeProcessFile(ids peer.Lineage) error {
+func (b *Binding) writeProcessFile(ids peer.Lineage) error {
 	content, err := json.Marshal(ids)
 	if err != nil || len(content) > processFileSize {
 		return errors.Join(fmt.Errorf("encode the process ids %q", ids), err)

@@ -1,4 +1,4 @@
-package node
+package acceptloss
 
 import (
 	"context"
@@ -15,21 +15,21 @@ import (
 
 // acceptLostIndexes rebuilds and seals the streams of the node of record that have lost both copies of
 // their index, unless result.DryRun is set. It adds their tenants to result, and reports whether there were any such streams.
-func (b backend) acceptLostIndexes(
+func (a Acceptor) acceptLostIndexes(
 	ctx context.Context, record cluster.Record, result *adminapi.AcceptLossResult,
 ) (isAnyLost bool, err error) {
 	for id := record.Stream(); id.Number > 0; id.Number-- {
 		isObsolete := id != record.Stream()
-		index, err := stream.ReadRepairedIndex(ctx, b.store, id)
+		index, err := stream.ReadRepairedIndex(ctx, a.Store, id)
 		switch {
 		case stream.IsIndexLost(err):
 			var isLost bool
-			isLost, err = b.acceptLostIndex(ctx, id, isObsolete, result)
+			isLost, err = a.acceptLostIndex(ctx, id, isObsolete, result)
 			isAnyLost = isAnyLost || isLost
 		case err == nil && isObsolete && index.State != pack.StateAbandoned:
 			// An earlier call stopped after it had rebuilt the index.
 			if isAnyLost = true; !result.DryRun {
-				err = b.endRebuiltStream(ctx, id, isObsolete)
+				err = a.endRebuiltStream(ctx, id, isObsolete)
 			}
 		}
 		if err != nil {
@@ -40,16 +40,16 @@ func (b backend) acceptLostIndexes(
 }
 
 // acceptLostIndex returns false for an obsolete stream that owns no tenant.
-func (b backend) acceptLostIndex(
+func (a Acceptor) acceptLostIndex(
 	ctx context.Context, id chain.StreamID, isObsolete bool, result *adminapi.AcceptLossResult,
 ) (bool, error) {
 	if !isObsolete {
-		if status, err := b.membership.Probe(ctx, id.Node, 0); err == nil && status.Ready {
+		if status, err := a.Nodes.Probe(ctx, id.Node, 0); err == nil && status.Ready {
 			return false, failure.Errorf(failure.Conflict,
 				"no loss is at stake: node %s is running, and rewrites the index of stream %s itself", id.Node, id)
 		}
 	}
-	manifests, err := ownership.FindOwnedManifests(ctx, b.store, id)
+	manifests, err := ownership.FindOwnedManifests(ctx, a.Store, id)
 	if err != nil || isObsolete && len(manifests) == 0 {
 		return false, err
 	}
@@ -65,17 +65,17 @@ func (b backend) acceptLostIndex(
 	if result.DryRun {
 		return true, nil
 	}
-	if err := stream.RebuildIndex(ctx, b.store, id, owned); err != nil {
+	if err := stream.RebuildIndex(ctx, a.Store, id, owned); err != nil {
 		return true, err
 	}
-	return true, b.endRebuiltStream(ctx, id, isObsolete)
+	return true, a.endRebuiltStream(ctx, id, isObsolete)
 }
 
 // endRebuiltStream seals the stream id, and abandons it if its node has begun a later one.
-func (b backend) endRebuiltStream(ctx context.Context, id chain.StreamID, isObsolete bool) error {
-	report, err := b.replication.Recover(ctx, id, true)
+func (a Acceptor) endRebuiltStream(ctx context.Context, id chain.StreamID, isObsolete bool) error {
+	report, err := a.Logs.Recover(ctx, id, true)
 	if err != nil || !isObsolete {
 		return err
 	}
-	return stream.Abandon(ctx, b.store, id, report.Epoch)
+	return stream.Abandon(ctx, a.Store, id, report.Epoch)
 }

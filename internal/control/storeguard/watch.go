@@ -1,4 +1,6 @@
-package node
+// Package storeguard keeps a node from using a bucket that the cluster record does not give it,
+// and rewrites that record if the store loses it.
+package storeguard
 
 import (
 	"context"
@@ -13,7 +15,9 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/control/cluster"
+	"bilberry.dev/bilberry/internal/control/datadir"
 	"bilberry.dev/bilberry/internal/control/peer"
 	"bilberry.dev/bilberry/internal/store/clusterrecord"
 	"bilberry.dev/bilberry/internal/store/layout"
@@ -26,28 +30,43 @@ const (
 	recordPollInterval = 10 * time.Second
 	// recordAuditInterval separates the full checks, which also find a lost anchor or second copy.
 	recordAuditInterval = 5 * time.Minute
-	// refusalPollInterval separates the checks of a node that waits for its record.
-	refusalPollInterval = time.Second
+	// RefusalPollInterval separates the checks of a node that waits for its record.
+	RefusalPollInterval = time.Second
 	// rebuildDuration is how long after a rewrite of the record other nodes may still be rewriting their objects.
 	rebuildDuration = 10 * time.Minute
 	// maxRecordRetryDelay spreads the retries of nodes that change the record at once.
 	maxRecordRetryDelay = 500 * time.Millisecond
 )
 
-// recordWatch compares the cluster record with the one that this node has accepted, and repairs what the store loses of it.
-type recordWatch struct {
-	// store has no write guard.
-	store    objectstore.Store
-	binding  *storeBinding
-	location *peer.Location
-	// foundingDelay is how long a bucket must stay without a cluster before an empty disk founds one.
-	foundingDelay time.Duration
-	now           func() chain.Time
-	// onRebuild tells a starting node that the store has lost objects, which the nodes may still be rewriting.
-	onRebuild func(nodes []string)
+// Fleet is the nodes that a node has heard of.
+type Fleet interface {
+	// ListKnownNodes returns this node's id first.
+	ListKnownNodes() []string
+	AddKnownNodes(nodes []string) bool
+}
+
+// Options holds what a Watch uses of its node.
+type Options struct {
+	// Store has no write guard.
+	Store    objectstore.Store
+	StoreURL string
+	Binding  *datadir.Binding
+	Location *peer.Location
+	// FoundingDelay is how long a bucket must stay without a cluster before an empty disk founds one.
+	FoundingDelay time.Duration
+	Clock         func() chain.Time
+	// GetFleet is a function because the fleet uses the guarded store.
+	GetFleet func() Fleet
+	// ReportStoreLoss tells a starting node that the store has lost objects, which the nodes may still be rewriting.
+	ReportStoreLoss func()
+}
+
+// Watch compares the cluster record with the one that this node has accepted, and repairs what the store loses of it.
+type Watch struct {
+	options Options
 	// recheck starts a full check before the next poll.
 	recheck contextutil.Signal
-	// onRefusal ends the current incarnation.
+	// onRefusal ends the current epoch.
 	onRefusal atomic.Pointer[context.CancelCauseFunc]
 	// refusal is the result of the last conclusive check, or nil.
 	refusal atomic.Pointer[refusal]
@@ -58,8 +77,42 @@ type recordWatch struct {
 	unclaimedCheckCount int
 }
 
-// getRefusal returns why the node must not serve, or nil. It does no I/O.
-func (w *recordWatch) getRefusal() error {
+// NewWatch returns a Watch that has refused nothing yet.
+func NewWatch(options Options) *Watch {
+	return &Watch{options: options, recheck: contextutil.NewSignal()}
+}
+
+// RequestCheck makes Run look at the record before its next poll.
+func (w *Watch) RequestCheck() { w.recheck.Notify() }
+
+// CancelOnRefusal calls cancel with the present refusal, if any, and with each later one. It replaces the last cancel.
+func (w *Watch) CancelOnRefusal(cancel context.CancelCauseFunc) {
+	w.onRefusal.Store(&cancel)
+	if err := w.GetRefusal(); err != nil {
+		cancel(err)
+	}
+}
+
+// Admit is the check before each registration of the node, whose record in the store is stored.
+// It also compares the data directory with the node's stream, and writes nothing unless they match.
+func (w *Watch) Admit(ctx context.Context, stored cluster.Record, hasJoined bool) error {
+	binding := w.options.Binding
+	applicant, err := newApplicant(binding, w.options.StoreURL, stored)
+	if err != nil {
+		return err
+	}
+	applicant.hasJoined = hasJoined
+	waitForStoreCheck := parallel.Start(func() (struct{}, error) {
+		return struct{}{}, binding.CheckStore(ctx, w.options.Store, stored)
+	})
+	return w.check(ctx, applicant, nil, func() error {
+		_, err := waitForStoreCheck()
+		return err
+	})
+}
+
+// GetRefusal returns why the node must not serve, or nil. It does no I/O.
+func (w *Watch) GetRefusal() error {
 	if current := w.refusal.Load(); current != nil {
 		return current
 	}
@@ -68,7 +121,7 @@ func (w *recordWatch) getRefusal() error {
 
 // check returns a *refusal unless the node may serve, and then makes the record list nodes too.
 // prepareWrite, if not nil, must succeed before the record is accepted or changed.
-func (w *recordWatch) check(ctx context.Context, applicant applicant, nodes []string, prepareWrite func() error) error {
+func (w *Watch) check(ctx context.Context, applicant applicant, nodes []string, prepareWrite func() error) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for {
@@ -85,11 +138,11 @@ func (w *recordWatch) check(ctx context.Context, applicant applicant, nodes []st
 	}
 }
 
-func (w *recordWatch) checkOnce(ctx context.Context, applicant applicant, nodes []string, prepareWrite func() error) error {
-	applicant.accepted = w.binding.clusterRecord.Load()
+func (w *Watch) checkOnce(ctx context.Context, applicant applicant, nodes []string, prepareWrite func() error) error {
+	applicant.accepted = w.options.Binding.GetClusterRecord()
 	earlierCheckCount := w.unclaimedCheckCount
 	w.unclaimedCheckCount = 0
-	observed, err := clusterrecord.Observe(ctx, w.store)
+	observed, err := clusterrecord.Observe(ctx, w.options.Store)
 	if err == nil {
 		err = applicant.checkRecord(observed)
 	}
@@ -102,23 +155,23 @@ func (w *recordWatch) checkOnce(ctx context.Context, applicant applicant, nodes 
 	stored := observed.Stored
 	switch {
 	case observed.IsLost && applicant.accepted == nil:
-		if err = checkBucketIsUnclaimed(ctx, w.store, applicant); err == nil && !applicant.isUpgrading {
+		if err = checkBucketIsUnclaimed(ctx, w.options.Store, applicant); err == nil && !applicant.isUpgrading {
 			err = w.checkFoundingDelay(earlierCheckCount)
 		}
 		if err == nil {
-			stored, err = clusterrecord.Activate(ctx, w.store, applicant.storeURL, stored, clusterrecord.NewRecord())
+			stored, err = clusterrecord.Activate(ctx, w.options.Store, applicant.storeURL, stored, clusterrecord.NewRecord())
 		}
 	case observed.IsLost:
 		slog.Warn("the store has lost the cluster record, which is rewritten")
 		rewritten := *applicant.accepted
-		rewritten.Anchors, rewritten.Nodes, rewritten.RewrittenAt = clusterrecord.Anchors{}, nodes, w.now()
-		if stored, err = clusterrecord.Create(ctx, w.store, rewritten); err == nil {
+		rewritten.Anchors, rewritten.Nodes, rewritten.RewrittenAt = clusterrecord.Anchors{}, nodes, w.options.Clock()
+		if stored, err = clusterrecord.Create(ctx, w.options.Store, rewritten); err == nil {
 			stored, err = w.replaceAnchors(ctx, stored, clusterrecord.Anchors{})
 		}
 	case observed.Anchors != stored.Anchors || slices.Contains(stored.Anchors[:], 0):
 		stored, err = w.replaceAnchors(ctx, stored, observed.Anchors)
 	case stored.IsDegraded():
-		_, err = clusterrecord.Heal(ctx, w.store)
+		_, err = clusterrecord.Heal(ctx, w.options.Store)
 	}
 	if err == nil {
 		stored, err = w.addEntries(ctx, stored, applicant.storeURL, nodes)
@@ -127,8 +180,9 @@ func (w *recordWatch) checkOnce(ctx context.Context, applicant applicant, nodes 
 		return err
 	}
 	if !applicant.hasJoined && stored.RewrittenAt != 0 &&
-		time.Duration(w.now()-stored.RewrittenAt).Abs() < rebuildDuration {
-		w.onRebuild(stored.Nodes)
+		time.Duration(w.options.Clock()-stored.RewrittenAt).Abs() < rebuildDuration {
+		w.options.GetFleet().AddKnownNodes(stored.Nodes)
+		w.options.ReportStoreLoss()
 	}
 	w.accept(stored.Record)
 	return nil
@@ -136,37 +190,37 @@ func (w *recordWatch) checkOnce(ctx context.Context, applicant applicant, nodes 
 
 // checkFoundingDelay refuses an empty disk until a running cluster, whose bucket may just have been emptied, has had
 // time to write to it. It counts checks and not time, because an outage of the store delays that cluster too.
-func (w *recordWatch) checkFoundingDelay(earlierCheckCount int) error {
+func (w *Watch) checkFoundingDelay(earlierCheckCount int) error {
 	w.unclaimedCheckCount = earlierCheckCount + 1
-	if time.Duration(earlierCheckCount)*refusalPollInterval >= w.foundingDelay {
+	if time.Duration(earlierCheckCount)*RefusalPollInterval >= w.options.FoundingDelay {
 		return nil
 	}
 	return &refusal{reason: fmt.Sprintf("the bucket has no cluster yet. This node founds one unless a running cluster "+
-		"writes to the bucket within founding_delay (%s)", w.foundingDelay)}
+		"writes to the bucket within founding_delay (%s)", w.options.FoundingDelay)}
 }
 
 // replaceAnchors writes the absent anchors and records their times. present is what the bucket had before.
-func (w *recordWatch) replaceAnchors(
+func (w *Watch) replaceAnchors(
 	ctx context.Context, stored clusterrecord.Stored, present clusterrecord.Anchors,
 ) (_ clusterrecord.Stored, err error) {
 	next := stored.Record
 	if next.Anchors != (clusterrecord.Anchors{}) && !next.Anchors.Matches(present) {
 		// Otherwise the other nodes would take the new anchors for those of a copy.
 		next.Anchors = clusterrecord.Anchors{}
-		if stored, err = clusterrecord.Swap(ctx, w.store, stored, next); err != nil {
+		if stored, err = clusterrecord.Swap(ctx, w.options.Store, stored, next); err != nil {
 			return stored, err
 		}
 	}
-	if next.Anchors, err = clusterrecord.WriteAnchors(ctx, w.store); err != nil {
+	if next.Anchors, err = clusterrecord.WriteAnchors(ctx, w.options.Store); err != nil {
 		return stored, err
 	}
 	w.accept(next) // If another node's swap wins with anchors that were lost again, this node corrects it.
-	return clusterrecord.Swap(ctx, w.store, stored, next)
+	return clusterrecord.Swap(ctx, w.options.Store, stored, next)
 }
 
 // addEntries makes the record list storeURL and nodes[0]. It adds the other nodes in the same swap,
 // so that the nodes of a large cluster that start at once need only a few.
-func (w *recordWatch) addEntries(
+func (w *Watch) addEntries(
 	ctx context.Context, stored clusterrecord.Stored, storeURL string, nodes []string,
 ) (clusterrecord.Stored, error) {
 	next := stored.Record
@@ -176,13 +230,13 @@ func (w *recordWatch) addEntries(
 		return stored, nil
 	}
 	next.Nodes = slices.Concat(next.Nodes, nodes)
-	return clusterrecord.Swap(ctx, w.store, stored, next)
+	return clusterrecord.Swap(ctx, w.options.Store, stored, next)
 }
 
-func (w *recordWatch) accept(record clusterrecord.Record) {
+func (w *Watch) accept(record clusterrecord.Record) {
 	record.Nodes = nil // Each node adds itself again.
-	w.binding.clusterRecord.Store(&record)
-	w.location.SetCluster(fmt.Sprintf("%s/%d", record.ClusterID, record.StoreEpoch))
+	w.options.Binding.SetClusterRecord(&record)
+	w.options.Location.SetCluster(fmt.Sprintf("%s/%d", record.ClusterID, record.StoreEpoch))
 	w.refusal.Store(nil)
 }
 
@@ -222,14 +276,15 @@ func checkBucketIsUnclaimed(ctx context.Context, store objectstore.Store, applic
 	return nil
 }
 
-// checkClusterRecord is the check of a node that has joined.
-func (n *node) checkClusterRecord(ctx context.Context) error {
-	return n.record.check(ctx, applicant{storeURL: n.config.StoreURL, hasJoined: true}, n.membership.ListKnownNodes(), nil)
+// CheckRecord is the check of a node that has joined.
+func (w *Watch) CheckRecord(ctx context.Context) error {
+	joined := applicant{storeURL: w.options.StoreURL, hasJoined: true}
+	return w.check(ctx, joined, w.options.GetFleet().ListKnownNodes(), nil)
 }
 
-// watchClusterRecord repeats checkClusterRecord whenever the record may have changed, until ctx ends.
+// Run repeats CheckRecord whenever the record may have changed, until ctx ends.
 // A poll is one request: a copy of the bucket has another Last-Modified, and a change another ETag.
-func (n *node) watchClusterRecord(ctx context.Context) {
+func (w *Watch) Run(ctx context.Context) {
 	var checked objectstore.ObjectInfo
 	checkedAt := time.Now()
 	ticker := time.NewTicker(recordPollInterval)
@@ -239,15 +294,15 @@ func (n *node) watchClusterRecord(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
-		case <-n.record.recheck:
+		case <-w.recheck:
 		}
-		current, err := n.store.Head(ctx, register.CopyKeys(clusterrecord.Key)[0])
+		current, err := w.options.Store.Head(ctx, register.CopyKeys(clusterrecord.Key)[0])
 		isUnchanged := err == nil && current.ETag == checked.ETag && current.LastModified.Equal(checked.LastModified)
 		isOutage := failure.CodeOf(err) == failure.Unavailable && !errors.Is(err, objectstore.ErrUnreadable)
 		if isOutage || isUnchanged && time.Since(checkedAt) < recordAuditInterval {
 			continue
 		}
-		if err := n.checkClusterRecord(ctx); err != nil {
+		if err := w.CheckRecord(ctx); err != nil {
 			slog.Debug("the check of the cluster record failed", "error", err)
 			continue
 		}

@@ -1,4 +1,4 @@
-package node
+package storeloss
 
 import (
 	"context"
@@ -25,12 +25,17 @@ type abandonedStream struct {
 	wasLost atomic.Bool
 }
 
+// RecordAbandonedStream keeps index, that of this node's former stream id, in case the store loses it.
+func (r *Rebuilder) RecordAbandonedStream(id chain.StreamID, index pack.Index) {
+	r.lastAbandoned.Store(&abandonedStream{id: id, index: index})
+}
+
 // listTakenTenants returns those of tenants that this node knows to have had a later owner.
-func (n *node) listTakenTenants(tenants tenant.ManifestVersions) (taken []chain.TenantID, _ error) {
-	if manager := n.binding.tenants.Load(); manager != nil && manager.IsAcquiringAny(tenants) {
-		return nil, failure.Errorf(failure.Unavailable, "node %s may be claiming one of the tenants", n.config.NodeID)
+func (r *Rebuilder) listTakenTenants(tenants tenant.ManifestVersions) (taken []chain.TenantID, _ error) {
+	if r.IsAcquiringAny(tenants) {
+		return nil, failure.Errorf(failure.Unavailable, "node %s may be claiming one of the tenants", r.Membership.Self().Node)
 	}
-	for id, version := range n.binding.listManifestVersions(n.binding.getState()) {
+	for id, version := range r.Versions.ListManifestVersions() {
 		if last, isListed := tenants[id]; isListed && version.OwnershipEpoch > last.OwnershipEpoch {
 			taken = append(taken, id)
 		}
@@ -38,32 +43,32 @@ func (n *node) listTakenTenants(tenants tenant.ManifestVersions) (taken []chain.
 	return taken, nil
 }
 
-// recreateInheritedManifest implements tenant.Options.RecreateManifest for the incarnation current.
-func (n *node) recreateInheritedManifest(ctx context.Context, current *incarnation, last *catalog.Verified) error {
+// RecreateInheritedManifest implements tenant.Options.RecreateManifest for the epoch current.
+func (r *Rebuilder) RecreateInheritedManifest(ctx context.Context, current *Epoch, last *catalog.Verified) error {
 	id, owner := last.Manifest.Tenant, last.Manifest.Owner.Stream
 	request := epochOutcomeRequest{Stream: owner, Tenants: tenant.ManifestVersions{id: last.GetVersion()}, IgnoresIndex: true}
 	var err error
-	if owner == current.writer.ID() {
-		err = n.checkNoHandoffWasCommitted(ctx, request, current.writer.Index().Tenants[id], last)
+	if owner == current.Writer.ID() {
+		err = r.checkNoHandoffWasCommitted(ctx, request, current.Writer.Index().Tenants[id], last)
 	} else {
-		err = n.recreateAbandonedIndex(ctx, request, last)
+		err = r.recreateAbandonedIndex(ctx, request, last)
 	}
 	if err != nil {
 		return err
 	}
-	if index, err := stream.ReadIndex(ctx, n.store, current.writer.ID()); err != nil {
+	if index, err := stream.ReadIndex(ctx, r.Store, current.Writer.ID()); err != nil {
 		return err
-	} else if index.State != pack.StateOpen || index.Epoch != current.writer.Epoch() {
+	} else if index.State != pack.StateOpen || index.Epoch != current.Writer.Epoch() {
 		return stream.ErrFenced
 	}
 	slog.Error("the store has lost a manifest between two epochs, which is rewritten from memory", "tenant", last.Manifest.Name, "tenant_id", id)
 	current.recreatedManifests.Store(id, struct{}{})
-	return n.recreateManifests(ctx, []*catalog.Verified{last})
+	return r.recreateManifests(ctx, []*catalog.Verified{last})
 }
 
 // checkNoHandoffWasCommitted covers a handoff as the last epoch ended. indexed is the tenant's entry in this node's index.
-func (n *node) checkNoHandoffWasCommitted(ctx context.Context, request epochOutcomeRequest, indexed pack.Tenant, last *catalog.Verified) error {
-	replies, err := n.askForOutcomes(ctx, request, cluster.CallPossibleOwners)
+func (r *Rebuilder) checkNoHandoffWasCommitted(ctx context.Context, request epochOutcomeRequest, indexed pack.Tenant, last *catalog.Verified) error {
+	replies, err := r.askForOutcomes(ctx, request, cluster.CallPossibleOwners)
 	if err := checkNoTenantIsTaken(replies, err); err != nil {
 		return err
 	}
@@ -83,37 +88,37 @@ func checkNoTenantIsTaken(replies outcomeReplies, callErr error) error {
 
 // recreateAbandonedIndex lets this node claim the tenant of last from its own former stream, if the loss of the manifest has
 // interrupted that stream's failover. It fails unless the store has lost that stream's index too, or the witness equals last.
-func (n *node) recreateAbandonedIndex(ctx context.Context, request epochOutcomeRequest, last *catalog.Verified) error {
-	abandoned := n.binding.lastAbandoned.Load()
+func (r *Rebuilder) recreateAbandonedIndex(ctx context.Context, request epochOutcomeRequest, last *catalog.Verified) error {
+	abandoned := r.lastAbandoned.Load()
 	if abandoned == nil || abandoned.id != request.Stream {
 		return fmt.Errorf("that version names stream %s, whose last index this process does not have", request.Stream)
 	}
-	if _, err := stream.ReadIndex(ctx, n.store, abandoned.id); stream.IsIndexLost(err) {
+	if _, err := stream.ReadIndex(ctx, r.Store, abandoned.id); stream.IsIndexLost(err) {
 		abandoned.wasLost.Store(true)
 	}
 	isIndexLost := abandoned.wasLost.Load()
 	if !isIndexLost {
-		if isLatest, err := catalog.IsWitnessOf(ctx, n.store, last); err != nil {
+		if isLatest, err := catalog.IsWitnessOf(ctx, r.Store, last); err != nil {
 			return err
 		} else if !isLatest {
 			return fmt.Errorf("that version names stream %s, which has failed over, and is not that of the witness", abandoned.id)
 		}
 	}
-	if err := catalog.CheckOwnershipIsLatest(ctx, n.store, last.Manifest); err != nil {
+	if err := catalog.CheckOwnershipIsLatest(ctx, r.Store, last.Manifest); err != nil {
 		return err
 	}
 	// A successor may have failed over in turn, so even a node without tenants must answer.
-	replies, err := n.askForOutcomes(ctx, request, cluster.CallOtherNodes)
+	replies, err := r.askForOutcomes(ctx, request, cluster.CallOtherNodes)
 	if err := checkNoTenantIsTaken(replies, err); err != nil || !isIndexLost {
 		return err
 	}
 	index := &abandoned.index
 	if len(replies.SilentNodes) > 0 {
-		if err := n.checkGapIsCertain(ctx, abandoned.id, replies); err != nil {
+		if err := r.checkGapIsCertain(ctx, abandoned.id, replies); err != nil {
 			return err
 		}
-		index = stream.AddSuccessorLoss(index, n.clock.Now())
+		index = stream.AddSuccessorLoss(index, r.Clock())
 	}
-	n.router.ReportStoreLoss()
-	return stream.RecreateAbandonedIndex(ctx, n.store, abandoned.id, index)
+	r.Router.ReportStoreLoss()
+	return stream.RecreateAbandonedIndex(ctx, r.Store, abandoned.id, index)
 }
