@@ -3,6 +3,7 @@ package hrana
 import (
 	"context"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -38,12 +39,13 @@ func TestWriteReadsItsAbsentPagesBeforeItTakesTheWriteLock(t *testing.T) {
 		s.postPipeline("", buildExecute("INSERT INTO items SELECT value, 7 FROM generate_series(1, 5000)"), closeRequest)
 		base := &countingBase{PageSource: s.Store.BeginRead()}
 		s.Fixture = enginetest.Open(t, enginetest.Options{Base: base})
+		readCountAtGate := sync.OnceValue(base.readCount.Load)
 		s.SetHooks(enginetest.Hooks{AdmitWrite: func() error {
-			require.NotZero(t, base.readCount.Swap(0), name)
+			require.NotZero(t, readCountAtGate(), name)
 			return nil
 		}})
 		response := s.postPipeline("", append(requests, buildExecute("SELECT value FROM items WHERE id = 2500"))...)
 		require.Contains(t, response.getResult(len(requests)), `"value":"8"`, name)
-		require.Zero(t, base.readCount.Load(), name)
+		require.Equal(t, readCountAtGate(), base.readCount.Load(), name)
 	}
 }
