@@ -9,9 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/format/segment"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/layout"
-	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 	"bilberry.dev/bilberry/internal/tools/devcluster"
 )
 
@@ -108,14 +108,43 @@ func TestMirroredPiecesReplaceASegmentThatTheSourceHasLost(t *testing.T) {
 	f.publishRows("shop", 1)
 	f.mirrorOnce()
 	f.compactTenants("shop")
-	mirrored := f.publishRows("shop", 1)
+	f.publishRows("shop", 1)
 	f.requireSuccess(runPass(t.Context(), hiddenKeyStore{f.openSource(), layout.Segment.Matches}, f.openTarget()))
-	unmirrored := f.publishRows("shop", 1)
+	f.publishRows("shop", 1)
 	require.NoError(t, f.openSource().Delete(t.Context(), f.listSourceKeys()...))
-	last := f.commitAndRepair("shop")
-	f.mirrorOnce()
+	f.commitAndRepair("shop")
+	requireWholeHistory := func() {
+		f.waitUntilMirrorHasNoGarbage("shop")
+		for _, expected := range f.histories[id] {
+			f.requireRestore(expected, "shop", selectTxid(expected)...)
+		}
+	}
+	requireWholeHistory()
+	f.writeNextArchive("shop", id)
+	requireWholeHistory()
+	f.destroyCluster()
 
-	require.NoError(t, f.tryRestoreFromAnyBranch(id, mirrored))
-	f.requireRestore(last, "shop")
-	knownbug.ExpectFailure(t, "p40", "is missing", f.tryRestoreFromAnyBranch(id, unmirrored))
+	tenant := findTenant(f.recoverTarget(), id)
+	require.Empty(t, tenant.Lost)
+	f.requireReportedLosses(tenant)
+}
+
+func TestMirroredSegmentsReplaceAMergeThatTheSourceHasLost(t *testing.T) {
+	f := startFixture(t, devcluster.Options{NodeCount: 1})
+	id := f.createTenant("shop")
+	listSegments := func() []segment.Ref { return f.readSourceManifest(id).Generations[0].Segments }
+	// Each round mirrors the segments so far, until a compaction has merged one of them.
+	for previous := []segment.Ref(nil); len(previous) == 0 || len(listSegments()) > len(previous); {
+		previous = listSegments()
+		f.publishRows("shop", 1)
+		f.mirrorOnce()
+		f.compactTenants("shop")
+	}
+	f.publishRows("shop", 1)
+	require.NoError(t, f.openSource().Delete(t.Context(), f.listSourceKeys()...))
+	f.commitAndRepair("shop")
+	f.waitUntilMirrorHasNoGarbage("shop")
+	for _, expected := range f.histories[id] {
+		f.requireRestore(expected, "shop", selectTxid(expected)...)
+	}
 }

@@ -152,6 +152,9 @@ func (s *tenantSync) tryUpdate(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := s.substituteLostSegments(ctx, next); err != nil {
+		return err
+	}
 	if err := s.copyObjects(ctx, next); err != nil {
 		return err
 	}
