@@ -1,7 +1,6 @@
 package mirror_test
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -17,7 +16,6 @@ import (
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/layout"
 	"bilberry.dev/bilberry/internal/store/register"
-	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 	"bilberry.dev/bilberry/internal/tools/devcluster"
 )
 
@@ -120,7 +118,8 @@ func TestCopyWithoutAnArchiveOrItsObjectsHasATrueReport(t *testing.T) {
 	withoutArchive, withoutBase, withoutSegment := f.createTenant("archive"), f.createTenant("base"), f.createTenant("segment")
 	f.insertRows("archive", 1)
 	fork := f.forkTenant("archive", "preview", "1h")
-	omitted := []string{"streams/", getArchiveKeyPrefix(f.writeNextArchive("archive", withoutArchive))}
+	firstSnapshot := layout.Snapshot.FormatKey(withoutArchive, f.readSourceManifest(withoutArchive).Generations[0].ID)
+	omitted := []string{"streams/", firstSnapshot, getArchiveKeyPrefix(f.writeNextArchive("archive", withoutArchive))}
 	current := f.writeNextArchive("base", withoutBase)
 	omitted = append(omitted, getArchiveKeyPrefix(current), layout.Snapshot.FormatKey(withoutBase))
 	archived, err := catalog.ReadArchive(t.Context(), f.openSource(), f.writeNextArchive("segment", withoutSegment).Archives[0])
@@ -207,14 +206,15 @@ func TestRecoveredForkHasTheSharedHistoryThatOnlyTheSourceHadLost(t *testing.T) 
 	f.requireExactPrefix(tenant)
 }
 
-func TestCopyWithoutAnyVersionOfAnArchiveLosesOnlyTheArchivedRange(t *testing.T) {
+func TestCopyWithoutAnyVersionOfAnArchiveOrItsFirstSnapshotLosesOnlyTheArchivedRange(t *testing.T) {
 	f := startFixture(t, devcluster.Options{NodeCount: 1})
 	id := f.createTenant("shop")
+	firstSnapshot := layout.Snapshot.FormatKey(id, f.readSourceManifest(id).Generations[0].ID)
 	archive := f.writeNextArchive("shop", id).Archives[0]
 	f.requireSuccess(f.admin.RestoreTenant(t.Context(), "shop", chain.AtTxid(archive.Last.Txid-1)))
 	last := f.insertRows("shop", 1)
 	f.compactTenants("shop")
-	f.copyObjectsExcept("streams/", catalog.ArchivePrefix(id))
+	f.copyObjectsExcept("streams/", catalog.ArchivePrefix(id), firstSnapshot)
 	f.destroyCluster()
 
 	tenant := findTenant(f.recoverTarget(), id)
@@ -228,15 +228,36 @@ func TestCopyWithoutAnyVersionOfAnArchiveLosesOnlyTheArchivedRange(t *testing.T)
 func TestCopyWithOnlyTheObjectsOfAMissingArchiveContinuesFromThose(t *testing.T) {
 	f := startFixture(t, devcluster.Options{NodeCount: 1})
 	id := f.createTenant("shop")
+	last := f.insertRows("shop", 3)
 	f.compactTenants("shop")
 	keys := slices.DeleteFunc(f.listSourceKeys(), func(key string) bool { return strings.HasPrefix(key, "streams/") })
 	f.writeNextArchive("shop", id)
 	f.copyObjects(slices.DeleteFunc(keys, layout.ManifestWitness.Matches))
 	f.destroyCluster()
 
-	var violation error
-	if state := findTenant(f.recoverTarget(), id).State; state != recovery.StateLive {
-		violation = fmt.Errorf("the tenant is %s, although the copy has its first snapshot and segment", state)
+	tenant := findTenant(f.recoverTarget(), id)
+	require.Equal(t, recovery.StateLive, tenant.State)
+	require.Equal(t, last.Txid, tenant.LastTxid)
+	f.startRecoveredCluster(1, nil)
+	f.requireExactPrefix(tenant)
+}
+
+func TestCopyWithoutAnyVersionOfAnArchiveRebuildsItFromTheListing(t *testing.T) {
+	f := startFixture(t, devcluster.Options{NodeCount: 1})
+	id := f.createTenant("shop")
+	f.writeNextArchive("shop", id)
+	last := f.insertRows("shop", 1)
+	f.compactTenants("shop")
+	omitted := []string{"streams/", catalog.ArchivePrefix(id)}
+	for _, generation := range f.readSourceManifest(id).Generations {
+		omitted = append(omitted, layout.Snapshot.FormatKey(id, generation.ID))
 	}
-	knownbug.ExpectFailure(t, "p39", "the tenant is damaged", violation)
+	f.copyObjectsExcept(omitted...)
+	f.destroyCluster()
+
+	tenant := findTenant(f.recoverTarget(), id)
+	require.Empty(t, tenant.Lost)
+	f.startRecoveredCluster(1, nil)
+	f.requireReportedLosses(tenant)
+	f.requireContinuation(tenant, last)
 }

@@ -27,7 +27,10 @@ func (p *chainPlan) checkArchives(ctx context.Context) error {
 		isIncomplete := failure.IsDamage(err) || m.IsKeyDamaged(archive.Copies[0].Key)
 		if failure.IsDamage(err) {
 			damage := failure.From(err)
-			if generations, err = p.readSubstitute(ctx, archive); generations == nil || !canMove {
+			if generations, err = p.readSubstitute(ctx, archive); generations == nil && err == nil && canMove {
+				generations, err = p.rebuildArchive(ctx, index, following)
+			}
+			if generations == nil || !canMove {
 				generations = nil
 				markArchive(m, archive, damage.Code)
 			}

@@ -6,6 +6,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/format/block"
 	"bilberry.dev/bilberry/internal/format/layer"
+	"bilberry.dev/bilberry/internal/format/segment"
 )
 
 // blockContent is what decoding shows of consecutive blocks of a layer.
@@ -25,6 +26,17 @@ func (c *blockContent) extend(next blockContent) {
 	c.index.Blocks = append(c.index.Blocks, next.index.Blocks...)
 	c.index.Table = append(c.index.Table, next.index.Table...)
 	c.tenant, c.digest, c.patchCount = next.tenant, c.digest+next.digest, c.patchCount+next.patchCount
+}
+
+// describeLayer returns the reference, without objects, of a whole layer whose index has the size and checksum in summary.
+func (c *blockContent) describeLayer(level int, summary layer.Summary) segment.Ref {
+	summary.BaseChecksum, summary.PatchCount = c.index.Table[0].BaseChecksum, c.patchCount
+	for _, entry := range c.index.Blocks {
+		summary.RawBytes += int64(entry.RawSize)
+	}
+	return segment.Ref{
+		Level: level, FirstTxid: c.index.Table[0].FirstTxid, FirstTime: c.firstTime, Last: c.index.GetLast(), Layer: summary,
+	}
 }
 
 func decodeContent(data []byte) (content blockContent, _ error) {

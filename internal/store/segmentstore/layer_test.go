@@ -14,6 +14,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/format/layer"
+	"bilberry.dev/bilberry/internal/format/segment"
 	"bilberry.dev/bilberry/internal/format/patch"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
@@ -273,4 +274,24 @@ func TestCorruptIndexIsDerivedFromTheBlocks(t *testing.T) {
 	require.NoError(t, store.Damage(intact.Ref.Objects[0].Key, memstore.DamageFlip))
 	_, err = OpenLayer(t.Context(), store, intact.Ref)
 	require.Equal(t, last.Key, failure.From(err).Key)
+}
+
+func TestDescribedLayersEqualTheirReferencesUnlessAnObjectIsMissing(t *testing.T) {
+	setTransposeLimit(t, 20_000)
+	store := memstore.New()
+	layers := uploadLayers(t, store, newMixedHistory(512).ReadRecords(0, 121), smallBlocks)
+	merged := mergeLayers(t, store, layers).Ref
+	require.Greater(t, len(merged.Objects), 2)
+	var expected []segment.Ref
+	for _, l := range layers {
+		expected = append(expected, l.Ref)
+	}
+	described, err := DescribeLayers(t.Context(), store, store.Keys())
+	require.NoError(t, err)
+	require.ElementsMatch(t, append(expected, merged), described)
+
+	require.NoError(t, store.Damage(merged.Objects[1].Key, memstore.DamageFlip))
+	described, err = DescribeLayers(t.Context(), store, store.Keys())
+	require.NoError(t, err)
+	require.ElementsMatch(t, expected, described)
 }

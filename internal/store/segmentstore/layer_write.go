@@ -94,17 +94,7 @@ func (w *layerWriter) writeBlocks(ctx context.Context, objects *objectWriter, in
 	objects.flushObject(ctx)
 	w.outputDigest += content.digest
 
-	summary := layer.Summary{
-		IndexSize: int64(len(encodedIndex)), IndexChecksum: checksum, BaseChecksum: index.Table[0].BaseChecksum,
-		PatchCount: content.patchCount,
-	}
-	for _, entry := range index.Blocks {
-		summary.RawBytes += int64(entry.RawSize)
-	}
-	return segment.Ref{
-		Level: w.options.Level, FirstTxid: index.Table[0].FirstTxid, FirstTime: content.firstTime,
-		Last: index.GetLast(), Layer: summary,
-	}, nil
+	return content.describeLayer(w.options.Level, layer.Summary{IndexSize: int64(len(encodedIndex)), IndexChecksum: checksum}), nil
 }
 
 func (w *layerWriter) getBlockSize() int { return cmp.Or(w.options.BlockSize, layer.DefaultBlockSize) }

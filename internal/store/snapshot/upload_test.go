@@ -198,3 +198,25 @@ func FuzzDecodeChunk(f *testing.F) {
 		require.Equal(t, len(raw) == 512 && firstPage == 1, err == nil)
 	})
 }
+
+func TestListingDescribesASnapshotWithAndWithoutAChunkList(t *testing.T) {
+	const pageSize = 65536
+	for _, pageCount := range []uint32{1, 100, 1100} {
+		store := memstore.New()
+		expected, err := Upload(t.Context(), store, testTenant, "g", historytest.New(1, pageSize, int(pageCount)).GetState(0), Options{})
+		require.NoError(t, err)
+		require.Equal(t, pageCount == 1100, expected.ChunkList != nil)
+		var objects []objectstore.ObjectInfo
+		for object, err := range store.List(t.Context(), "", "") {
+			require.NoError(t, err)
+			objects = append(objects, object)
+		}
+		described, ok, err := Describe(t.Context(), store, objects, pageCount, pageSize)
+		require.NoError(t, err)
+		require.True(t, ok)
+		require.Equal(t, expected, described)
+		_, ok, err = Describe(t.Context(), store, objects, 3*pageCount+1000, pageSize)
+		require.NoError(t, err)
+		require.False(t, ok)
+	}
+}
