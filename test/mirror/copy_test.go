@@ -3,6 +3,7 @@ package mirror_test
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -11,9 +12,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/recovery"
+	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/garbage"
 	"bilberry.dev/bilberry/internal/store/layout"
 	"bilberry.dev/bilberry/internal/tools/devcluster"
 )
@@ -56,6 +60,52 @@ func TestCopyDuringACompactionContinuesFromItsPacksAndKeepsThem(t *testing.T) {
 	f.compactTenants("merged", "snapshotted")
 	f.waitUntil(func() error { return checkAnyDeleted(newPacks, f.listETags(f.openTarget(), "streams/node-1/2/packs/")) })
 	assert.Equal(t, packs, f.listETags(f.openTarget(), "streams/node-1/1/packs/"))
+}
+
+func TestPacksOfACopyAreDeletedOnceTheHistoryOfEachOfTheirTenantsHasExpired(t *testing.T) {
+	f := startFixture(t, devcluster.Options{NodeCount: 1})
+	for _, name := range []string{"busy", "idle", "deleted"} {
+		f.createTenant(name)
+		f.publishRows(name, 2)
+	}
+	f.copyObjects(f.listSourceKeys())
+	f.destroyCluster()
+	f.recoverTarget()
+	listPacks := func() map[string]string { return f.listETags(f.openTarget(), pack.KeyPrefix(firstStream)) }
+	packs := listPacks()
+	require.NotEmpty(t, packs)
+	f.startRecoveredCluster(1, map[string]string{"retention": "1s", "gc_grace": "1s", "verify_interval": "2s"})
+	shortenRetention := func(name string) {
+		f.waitUntil(func() error {
+			_, err := f.admin.UpdateSettings(t.Context(), name, adminapi.TenantSettings{Retention: "1s"})
+			return err
+		})
+	}
+	waitForRecordCount := func(expected int) {
+		f.waitUntil(func() error {
+			if records := f.listETags(f.openTarget(), layout.RecoveryLeftovers.FormatKey()); len(records) != expected {
+				return fmt.Errorf("the records are %v, expected %d", records, expected)
+			}
+			return nil
+		})
+	}
+	shortenRetention("busy")
+	shortenRetention("deleted")
+	f.requireSuccess(f.admin.DeleteTenant(t.Context(), "deleted"))
+	last := f.publishRows("busy", 1)
+	waitForRecordCount(1) // That of the mirrored streams has no tenant.
+	require.NoError(t, garbage.SweepLeftovers(t.Context(), f.openTarget(), math.MaxInt64))
+	require.Equal(t, packs, listPacks())
+
+	shortenRetention("idle")
+	waitForRecordCount(0)
+	assert.Empty(t, listPacks())
+	assert.NotEmpty(t, f.listETags(f.openTarget(), pack.IndexKey(firstStream)))
+	used := catalog.Leftovers{Stream: chain.StreamID{Node: firstStream.Node, Number: 2}}
+	require.NoError(t, catalog.WriteLeftovers(t.Context(), f.openTarget(), used))
+	require.ErrorContains(t, garbage.SweepLeftovers(t.Context(), f.openTarget(), math.MaxInt64), "expected the abandoned epoch 0")
+	f.requireRestore(last, "busy")
+	f.requireSuccess(f.restoreFrom(f.target, "idle"))
 }
 
 func TestCopyWithoutTheSnapshotOfAForkPinsItsSourceAgain(t *testing.T) {

@@ -17,7 +17,6 @@ import (
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/catalog"
-	"bilberry.dev/bilberry/internal/store/clusterrecord"
 	"bilberry.dev/bilberry/internal/store/deletion"
 	"bilberry.dev/bilberry/internal/store/garbage"
 	"bilberry.dev/bilberry/internal/store/register"
@@ -50,24 +49,10 @@ func (r *recovery) commit(ctx context.Context) error {
 	if err := r.retireFormerNodes(ctx); err != nil {
 		return err
 	}
-	if err := r.deleteMirroredStreams(ctx); err != nil {
+	if err := r.recordLeftovers(ctx); err != nil {
 		return err
 	}
 	return r.storeRecoveryStream(ctx)
-}
-
-// deleteMirroredStreams keeps them all if a tenant is damaged, since its pieces have not been compacted.
-func (r *recovery) deleteMirroredStreams(ctx context.Context) error {
-	for _, t := range r.tenants {
-		if entry, _ := r.describeTenant(t); entry.State == StateDamaged {
-			return nil
-		}
-	}
-	replaced, err := garbage.ProveMirroredStreamsReplaced(ctx, r.store, clusterrecord.StateRecovering)
-	if err != nil {
-		return err
-	}
-	return deletion.Delete(ctx, r.store, replaced)
 }
 
 // writeManifest rewrites every manifest once, a tombstone too, which fails the swaps of paused mirror processes.

@@ -140,7 +140,7 @@ func findLastPublishedSequences(index *pack.Index, slots []pack.ID, directories 
 }
 
 // StoreAbandoned makes index, in the abandoned state, that of the stream id, whatever the store has.
-// It is only for a bucket that no node serves. The zero index covers no slot, so no pack of its stream is ever collected.
+// It is only for a bucket that no node serves. The zero index covers no slot, so no collector deletes a pack of its stream.
 func StoreAbandoned(ctx context.Context, store objectstore.Store, id chain.StreamID, index pack.Index) error {
 	index.State = pack.StateAbandoned
 	stored, err := register.IgnoreLoss(register.Heal(ctx, store, pack.IndexKey(id)))

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"time"
 
@@ -14,8 +15,9 @@ const ageSweepInterval = time.Hour
 // sweepAgedObjects deletes the objects that belong to no tenant or stream and have aged, until ctx ends.
 func (n *node) sweepAgedObjects(ctx context.Context) {
 	sweeper := garbage.AgeSweeper{Store: n.store, FindCutoff: n.clock.FindCutoff}
-	for range task.Repeat(ctx, "age sweep", ageSweepInterval) {
-		if err := sweeper.SweepKinds(ctx); err != nil && ctx.Err() == nil {
+	for range task.Repeat(ctx, "age sweep", min(ageSweepInterval, n.config.Retention)) {
+		err := errors.Join(sweeper.SweepKinds(ctx), garbage.SweepLeftovers(ctx, n.store, n.clock.FindCutoff(n.config.Retention)))
+		if err != nil && ctx.Err() == nil {
 			slog.Warn("deleting aged objects failed and will be repeated", "error", err)
 		}
 	}

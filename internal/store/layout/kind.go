@@ -60,6 +60,8 @@ const (
 	DeleteWithCluster
 	// DeleteWithSource applies to a mirror, whose promotion removes the evidence and caches that its source lacks.
 	DeleteWithSource
+	// DeleteLeftover needs a recovery to have left the object, and the horizon of every tenant in it to have passed that.
+	DeleteLeftover
 )
 
 // AllowsDeletion reports whether rule, a single one, is enough to delete an object of k.

@@ -5,8 +5,8 @@ var (
 	Segment           = &Kind{"segment", "tenants/*/segments/*", "BBLK", Immutable, CopyData, DeleteUnreferenced | DeleteWithTenant, nil}
 	Snapshot          = &Kind{"snapshot", "tenants/*/snapshots/*/*", "BBLK", Immutable, CopyData, DeleteUnreferenced | DeleteWithTenant, nil}
 	Archive           = &Kind{"archive", "tenants/*/manifest-archives/*", "BBMA", Immutable, CopyData, DeleteUnreferenced | DeleteWithTenant, nil}
-	Pack              = &Kind{"pack", "streams/*/*/packs/*", "BBPK", Immutable, CopyData, DeleteCompacted, nil}
-	StreamSegment     = &Kind{"segment", "streams/*/*/segments/*/*", "BBLK", Immutable, CopyData, DeleteCompacted, nil}
+	Pack              = &Kind{"pack", "streams/*/*/packs/*", "BBPK", Immutable, CopyData, DeleteCompacted | DeleteLeftover, nil}
+	StreamSegment     = &Kind{"segment", "streams/*/*/segments/*/*", "BBLK", Immutable, CopyData, DeleteCompacted | DeleteLeftover, nil}
 	Manifest          = &Kind{"manifest", "tenants/*/manifest", "BBMF", Register, CopyRecords, DeleteNever, nil}
 	StreamIndex       = &Kind{"stream_index", "streams/*/*/index", "BBIX", Register, CopyRecords, DeleteNever, nil}
 	TimeRecord        = &Kind{"time_record", "time-records/*", "BBTR", Register, CopyRecords, DeleteWithTenant, nil}
@@ -29,8 +29,9 @@ var (
 	StopMarker        = &Kind{"stop_marker", "writer-stops/*", "", Replaceable, CopyEvidence, DeleteWithCluster, nil}
 	MoveMarker        = &Kind{"move_marker", "store-moves/*/*", "", Replaceable, NotCopied, DeleteWithCluster, nil}
 	MirrorBranch      = &Kind{"mirror_branch", "mirror-branches/*/*", "BBRG", Immutable, CopyData, DeleteUnreferenced | DeleteWithTenant, nil}
-	MirrorIndex       = &Kind{"mirror_index", "mirror-streams/*/*/index", "BBMI", Register, NotCopied, DeleteWithCluster, nil}
-	MirrorData        = &Kind{"mirror_data", "mirror-streams/*/*/data/*", "BBLK", Immutable, NotCopied, DeleteUnreferenced | DeleteWithCluster, nil}
+	MirrorIndex       = &Kind{"mirror_index", "mirror-streams/*/*/index", "BBMI", Register, NotCopied, DeleteWithCluster | DeleteLeftover, nil}
+	MirrorData        = &Kind{"mirror_data", "mirror-streams/*/*/data/*", "BBLK", Immutable, NotCopied, DeleteUnreferenced | DeleteWithCluster | DeleteLeftover, nil}
+	RecoveryLeftovers = &Kind{"recovery_leftovers", "recovery-leftovers/*", "BBRL", Replaceable, CopyEvidence, DeleteLeftover, nil}
 	ClusterRecord     = &Kind{"cluster_record", "cluster", "", Register, NotCopied, DeleteNever, nil}
 	ClusterAnchor     = &Kind{"cluster_anchor", "cluster-anchor.*", "", Immutable, NotCopied, DeleteNever, nil}
 	Probe             = &Kind{"probe", "probes/*", "", Replaceable, NotCopied, DeleteAnytime | DeleteAged, nil}
@@ -42,4 +43,5 @@ var Kinds = []*Kind{
 	TimeFallback, TimeWitness, FallbackBound, VersionBound, ManifestWitness, OwnershipMarker, AbandonmentMarker,
 	CollectionMarker, NameBinding, FormerName, NameMarker, NameHolder, ReservedName, ForkEntry,
 	NodeRecord, Attempt, StopMarker, MoveMarker, MirrorBranch, MirrorIndex, MirrorData, ClusterRecord, ClusterAnchor, Probe,
+	RecoveryLeftovers,
 }

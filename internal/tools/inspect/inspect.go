@@ -15,6 +15,7 @@ import (
 	"bilberry.dev/bilberry/internal/format/block"
 	"bilberry.dev/bilberry/internal/format/layer"
 	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/format/mirrorindex"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/format/segment"
 	"bilberry.dev/bilberry/internal/store/attempt"
@@ -68,6 +69,8 @@ var decoders = map[string]decodeFunc{
 	"BBVB": decodeWith(catalog.DecodeVersionBound),
 	"BBIX": decodeWith(pack.DecodeIndex),
 	"BBTR": decodeWith(timerecord.DecodeRanges),
+	"BBMI": decodeWith(mirrorindex.Decode),
+	"BBRL": decodeWith(catalog.DecodeLeftovers),
 	"BBAT": decodeWith(attempt.DecodeRecord),
 	"":     decodeWith(decodeJSON),
 }

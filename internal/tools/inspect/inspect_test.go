@@ -16,6 +16,7 @@ import (
 	"bilberry.dev/bilberry/internal/format/segment"
 	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/layout"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
 	"bilberry.dev/bilberry/internal/store/register"
@@ -163,4 +164,10 @@ func TestObjectThatIsTruncatedAtABlockBoundaryIsCorrupt(t *testing.T) {
 	require.NoError(t, err)
 	_, err = DescribeObject(ctx, store, key)
 	require.Equal(t, failure.ObjectCorrupt, failure.CodeOf(err))
+}
+
+func TestEveryKindHasADecoder(t *testing.T) {
+	for _, kind := range layout.Kinds {
+		require.Contains(t, decoders, kind.Envelope, kind.Name)
+	}
 }
