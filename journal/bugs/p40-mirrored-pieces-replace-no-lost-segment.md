@@ -6,6 +6,8 @@
 
 **Cause:** The mirror had txids 1 to 3 only as pieces when the source lost its segment of txids 1 to 2. The pieces became a branch that ends at txid 3. The next mirrored manifest has the repair's txids from 3 on, and still refers to the lost segment, so neither leads to txid 4.
 
-**Open:** A fix must write a replacement segment from the pieces into the mirrored manifest, and keep it across later manifests. Nothing is answered wrongly, no point that the mirror had is lost, and the latest state restores. The test above now waits until the segments are mirrored.
+**Fix:** If the source marks a segment that the mirror lacks, the mirrored manifest gets substitutes: its own earlier segments, such as the inputs of a lost merge, and a new one from its pieces. They must end at the lost segment's position. Each later manifest takes them from the stored one, so they need no record. When the source archives that generation, the mirror keeps it in the manifest instead.
 
-**Test:** `TestMirroredPiecesReplaceASegmentThatTheSourceHasLost`, expected to fail.
+**What is inherent:** Take two runs in which the mirror has read txids 1 to 3, and the bucket is emptied. In one, txid 4 inserts A and txid 5 deletes it; in the other the row is B. If the owner has compacted and released both before the loss, no store and no disk differs between the runs afterwards, so nothing can restore txid 4. Such txids stay listed as lost. The bound is the mirror's lag.
+
+**Tests:** `TestMirroredPiecesReplaceASegmentThatTheSourceHasLost`, `TestMirroredSegmentsReplaceAMergeThatTheSourceHasLost`.
