@@ -224,6 +224,7 @@ func (d *database) CheckName(ctx context.Context, bound chain.TenantID) (isRepai
 	return err == nil, err
 }
 
-func (d *database) Directory() string { return d.directory }
-func (d *database) OnOwnershipLost()  { d.isOwnershipLost.Store(true) }
-func (d *database) OnExpired()        { d.isExpired.Store(true) }
+func (d *database) Directory() string  { return d.directory }
+func (d *database) OnManifestChanged() {}
+func (d *database) OnOwnershipLost()   { d.isOwnershipLost.Store(true) }
+func (d *database) OnExpired()         { d.isExpired.Store(true) }

@@ -46,6 +46,8 @@ type Source interface {
 	CompactAncestors(context.Context)
 	// Directory returns the directory for progress and scratch files.
 	Directory() string
+	// OnManifestChanged follows each change of Tenant.Manifest, before its Update returns. It does not block.
+	OnManifestChanged()
 	// OnOwnershipLost and OnExpired run on their own goroutine and may call Tenant.Close.
 	OnOwnershipLost()
 	OnExpired()

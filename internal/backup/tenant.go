@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"sync/atomic"
+	"time"
 
 	"bilberry.dev/bilberry/internal/backup/commit"
 	"bilberry.dev/bilberry/internal/backup/resources"
@@ -68,6 +69,11 @@ func (t *Tenant) Manifest() *manifest.Manifest { return t.committer.Manifest() }
 
 // GetManifestVersion returns the version of Manifest.
 func (t *Tenant) GetManifestVersion() manifest.Version { return t.committer.Current().GetVersion() }
+
+// MeasureLifetimeRemainder returns the time until MayDeletionBeDue, if the tenant is a live fork that expires.
+func (t *Tenant) MeasureLifetimeRemainder() (_ time.Duration, isExpiring bool) {
+	return t.expirer.MeasureLifetimeRemainder()
+}
 
 // Update applies change to a copy of the manifest and commits it. See commit.Committer.Update.
 func (t *Tenant) Update(ctx context.Context, change func(*manifest.Manifest) error) error {
@@ -175,6 +181,7 @@ type manifestObserver struct{ tenant *Tenant }
 
 func (o manifestObserver) OnManifest(previous, current *manifest.Manifest, origin commit.Origin) {
 	t := o.tenant
+	t.source.OnManifestChanged()
 	t.announceManifest(previous, current)
 	if !t.committer.IsOwnerOf(current) {
 		t.tasks.Cancel()

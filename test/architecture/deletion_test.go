@@ -23,7 +23,7 @@ var destructiveCall = regexp.MustCompile(`(?i:fs|files|disk|os)\.Remove$|` +
 
 // ownFileCalls lists the calls with which a node replaces files of its own, none of which holds a tenant's data.
 var ownFileCalls = map[string][]string{
-	"datadir/binding.go":        {"vfs.WriteFile", "b.files.Rename"},
+	"datadir/binding.go":        {"vfs.WriteFile", "files.Rename"},
 	"datadir/identity.go":       {"files.RemoveAll"},
 	"datadir/reserve_file.go":   {"files.RemoveAll"},
 	"faults/sync_probe.go":      {"vfs.WriteFile"},

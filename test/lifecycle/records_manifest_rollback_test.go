@@ -238,7 +238,7 @@ func TestNewOwnerRecordsTheManifestVersionBeforeItServes(t *testing.T) {
 		requireRecorded := func(status adminapi.TenantStatus, err error) {
 			require.NoError(f.t, err)
 			owner := f.FindMachine(status.Owner)
-			binding, err := vfs.ReadFile(owner.Disk.CloneDurable().NewProcess(nil), owner.ListFiles("store-binding")[0])
+			binding, err := vfs.ReadFile(owner.Disk.CloneDurable().NewProcess(nil), owner.ListFiles("store-binding-versions")[0])
 			require.NoError(f.t, err)
 			require.Contains(f.t, string(binding), status.ID.String())
 		}

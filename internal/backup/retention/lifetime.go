@@ -14,9 +14,18 @@ func getLifetime(m *manifest.Manifest) (lifetime time.Duration, ok bool) {
 
 // MayLifetimeHaveEnded reports, without I/O, whether ConfirmLifetimeEnded is worth a call.
 func (e *Expirer) MayLifetimeHaveEnded() bool {
+	remainder, isExpiring := e.MeasureLifetimeRemainder()
+	return isExpiring && remainder <= 0
+}
+
+// MeasureLifetimeRemainder returns the time until MayLifetimeHaveEnded, unless a clock is stepped.
+func (e *Expirer) MeasureLifetimeRemainder() (_ time.Duration, isExpiring bool) {
 	m := e.Committer.Manifest()
 	lifetime, ok := getLifetime(m)
-	return ok && e.lifetimeTimer.MeasureRemainder(e.Tenant.FindLifetimeCutoff, m.CreatedAt, lifetime) <= 0
+	if !ok {
+		return 0, false
+	}
+	return e.lifetimeTimer.MeasureRemainder(e.Tenant.FindLifetimeCutoff, m.CreatedAt, lifetime), true
 }
 
 // ConfirmLifetimeEnded reports whether the tenant is a live fork whose lifetime has certainly ended.

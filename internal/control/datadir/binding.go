@@ -57,7 +57,7 @@ type State struct {
 	ConfirmedTime chain.Time `json:"confirmed_time,omitempty"`
 	// BootAnchor shows the next process of the same boot that every clock was stepped in between.
 	BootAnchor clock.BootAnchor `json:"boot_anchor,omitzero"`
-	// Manifests is not modified once it is saved.
+	// Manifests is empty while the stream is open. Release 0.4 reads only these versions, and not VersionFileName.
 	Manifests tenant.ManifestVersions `json:"manifests,omitempty"`
 }
 
@@ -78,29 +78,25 @@ type StreamPosition struct {
 	HasStopMarker bool `json:"stop_marker,omitempty"`
 }
 
-// VersionSource knows how far the manifests of a node's tenants have got.
-type VersionSource interface {
-	ListManifestVersions() tenant.ManifestVersions
-}
-
 // Binding ties a data directory to its store.
 type Binding struct {
 	files    vfs.FS
 	settings config.Config
 	lineage  peer.Lineage
 
-	mutex contextutil.Mutex
-	saved State
-	// versions supplies State.Manifests. It may be nil.
-	versions atomic.Pointer[VersionSource]
+	mutex    contextutil.Mutex
+	saved    State
+	versions versionLog
 	// clusterRecord supplies State.Cluster.
 	clusterRecord atomic.Pointer[clusterrecord.Record]
 }
 
 // LoadBinding reads the binding of the data directory. If the file is damaged, or the directory
 // is one of the first release, the names of the node's own logs give a less exact position.
+// The manifest versions count only beside an intact binding, which an operator removes to accept a rollback.
 func LoadBinding(files vfs.FS, settings config.Config) (*Binding, error) {
 	binding := &Binding{files: files, settings: settings}
+	binding.versions = versionLog{files: files, dataDirectory: settings.DataDir, versions: tenant.ManifestVersions{}}
 	content, err := vfs.ReadFile(files, binding.getPath())
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -108,7 +104,7 @@ func LoadBinding(files vfs.FS, settings config.Config) (*Binding, error) {
 	if err == nil {
 		if binding.saved, err = DecodeState(content); err == nil {
 			binding.clusterRecord.Store(binding.saved.Cluster)
-			return binding, nil
+			return binding, binding.versions.load(binding.saved.Manifests)
 		}
 		slog.Warn("the store binding is damaged and is derived again", "path", binding.getPath(), "error", err)
 	}
@@ -190,18 +186,11 @@ func (b *Binding) AcceptStore(locationID peer.LocationID) {
 }
 
 // SetVersionSource makes each later Save record the versions of source.
-func (b *Binding) SetVersionSource(source VersionSource) { b.versions.Store(&source) }
+func (b *Binding) SetVersionSource(source VersionSource) { b.versions.source.Store(&source) }
 
 // ListManifestVersions returns the latest versions that this process knows, or else the saved ones.
 func (b *Binding) ListManifestVersions() tenant.ManifestVersions {
-	return b.listManifestVersions(b.GetState())
-}
-
-func (b *Binding) listManifestVersions(saved State) tenant.ManifestVersions {
-	if source := b.versions.Load(); source != nil {
-		return (*source).ListManifestVersions()
-	}
-	return saved.Manifests
+	return b.versions.listVersions()
 }
 
 // GetClusterRecord returns the last record that the process or its data directory has accepted, or nil.
@@ -216,8 +205,13 @@ func (b *Binding) HasOwnLog() (bool, error) {
 	return len(logs) > 0, err
 }
 
-// Save replaces the state, but keeps the known peers that are unreachable now.
+// Save stores the changed manifest versions and replaces the state, but keeps the known peers that are unreachable now.
 func (b *Binding) Save(state State) error {
+	versionErr := b.versions.save()
+	return errors.Join(versionErr, b.saveState(state))
+}
+
+func (b *Binding) saveState(state State) error {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	// Callers read their marks before they get the mutex.
@@ -226,7 +220,9 @@ func (b *Binding) Save(state State) error {
 		next.AwaitsFirstPack = next.AwaitsFirstPack && saved.AwaitsFirstPack
 	}
 	state.Lineage, state.Cluster = b.lineage, b.clusterRecord.Load()
-	state.Manifests = b.listManifestVersions(b.saved)
+	if state.Manifests = nil; !state.Stream.IsOpen {
+		state.Manifests = b.versions.listVersions()
+	}
 	for _, node := range b.saved.PeerNodes {
 		if !slices.Contains(state.PeerNodes, node) {
 			state.PeerNodes = append(state.PeerNodes, node)
@@ -247,19 +243,24 @@ func (b *Binding) Save(state State) error {
 	if err != nil {
 		return err
 	}
-	// The temporary file is in the directory that start-up empties, since a crash can leave it.
-	temporary := filepath.Join(b.settings.DataDir, localcopy.TemporaryDirectory, BindingFileName)
-	if err = vfs.WriteFile(b.files, temporary, content); err == nil {
-		err = b.files.Sync(temporary)
-	}
-	if err == nil {
-		err = b.files.Rename(temporary, b.getPath())
-	}
-	if err == nil {
-		err = b.files.Sync(b.settings.DataDir)
-	}
-	if err == nil {
+	if err = replaceFile(b.files, b.settings.DataDir, BindingFileName, content); err == nil {
 		b.saved = state // Not after a failed fsync, or the retry would skip the write.
+	}
+	return err
+}
+
+func replaceFile(files vfs.FS, dataDirectory, name string, content []byte) error {
+	// The temporary file is in the directory that start-up empties, since a crash can leave it.
+	temporary := filepath.Join(dataDirectory, localcopy.TemporaryDirectory, name)
+	err := vfs.WriteFile(files, temporary, content)
+	if err == nil {
+		err = files.Sync(temporary)
+	}
+	if err == nil {
+		err = files.Rename(temporary, filepath.Join(dataDirectory, name))
+	}
+	if err == nil {
+		err = files.Sync(dataDirectory)
 	}
 	return err
 }

@@ -8,7 +8,6 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/control/cluster"
-	"bilberry.dev/bilberry/internal/control/datadir"
 	"bilberry.dev/bilberry/internal/control/peer"
 	"bilberry.dev/bilberry/internal/control/routing"
 	"bilberry.dev/bilberry/internal/control/tenant"
@@ -30,6 +29,11 @@ type IndexCache interface {
 	ReadAbandonedIndex(ctx context.Context, id chain.StreamID) (*pack.Index, error)
 }
 
+// Versions knows how far the manifests of the node's tenants have got.
+type Versions interface {
+	ListManifestVersions() tenant.ManifestVersions
+}
+
 // Rebuilder lasts as long as its process. All exported fields are required.
 type Rebuilder struct {
 	Store      objectstore.Store
@@ -38,7 +42,7 @@ type Rebuilder struct {
 	Router     *routing.Router
 	Logs       Logs
 	Packs      IndexCache
-	Versions   datadir.VersionSource
+	Versions   Versions
 	// IsAcquiringAny reports whether this node may be claiming one of tenants.
 	IsAcquiringAny func(tenants tenant.ManifestVersions) bool
 	// RetryStep repeats step until it succeeds, ctx ends or only an operator can help.

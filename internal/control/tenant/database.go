@@ -148,6 +148,7 @@ func (d *database) openPages(ctx context.Context) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.pages, d.lastUsed = pages, time.Now()
+	d.executor.host.registry.changes.recordChange(d.executor.id)
 	d.descriptors, descriptors = descriptors, admission.DatabaseReservation{}
 	return nil
 }

@@ -194,6 +194,7 @@ func (e *executor) performAction(ctx context.Context, next lifecycle.Action, ava
 		if e.setTenant(nil); tenant != nil {
 			tenant.close(e.host.newNotOwnerError(e.id))
 			e.keepManifestOfFailedMove(tenant)
+			e.host.registry.changes.recordChange(e.id)
 		}
 	case lifecycle.OpenDatabase, lifecycle.EndSessions:
 		e.performAfterTask(next.Kind, tenant)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"slices"
 	"sync"
 
 	"bilberry.dev/bilberry/internal/base/chain"
@@ -17,7 +18,7 @@ import (
 // The data directory keeps it, and so shows a rollback of both a manifest and its witness.
 type ManifestVersions map[chain.TenantID]manifest.Version
 
-// maxHandoffCount bounds the versions of tenants that have moved away, which are part of each write of the store binding.
+// maxHandoffCount bounds the versions of tenants that have moved away.
 const maxHandoffCount = 256
 
 // handoffVersions holds the ownership epochs that this incarnation's moves have committed.
@@ -37,9 +38,12 @@ func (h *host) RecordHandoff(id chain.TenantID, ownershipEpoch uint64) {
 	for earlierID, version := range h.listHandoffsLocked() {
 		if earlierID != id && len(next) < maxHandoffCount {
 			next[earlierID] = version
+		} else {
+			h.registry.changes.versions.addTenant(earlierID)
 		}
 	}
 	h.handoffs.versions = next
+	h.registry.changes.versions.addTenant(id)
 }
 
 // listHandoffs returns the versions of the tenants that have moved away. The result is not modified.
@@ -59,19 +63,40 @@ func (h *host) listHandoffsLocked() ManifestVersions {
 
 // ListManifestVersions returns the Options.KnownVersions of the next Manager. It also works after Close.
 func (m *Manager) ListManifestVersions() ManifestVersions {
-	versions, known := ManifestVersions{}, m.host.KnownVersions
-	if !m.loaded.Load() {
-		maps.Copy(versions, known)
-	}
-	maps.Copy(versions, m.host.listHandoffs())
+	ids := slices.AppendSeq(slices.Collect(maps.Keys(m.host.KnownVersions)), maps.Keys(m.host.listHandoffs()))
 	for _, executor := range m.host.registry.listExecutors() {
-		version := known[executor.id]
-		if tenant := executor.getTenant(); tenant != nil && tenant.getBackup() != nil {
-			version = tenant.getBackup().GetManifestVersion()
+		ids = append(ids, executor.id)
+	}
+	versions := m.findVersions(ids)
+	maps.DeleteFunc(versions, func(_ chain.TenantID, version manifest.Version) bool {
+		return version == manifest.Version{}
+	})
+	return versions
+}
+
+// TakeChangedVersions returns the entries of ListManifestVersions that may have changed since the last call.
+// A removed one is zero.
+func (m *Manager) TakeChangedVersions() ManifestVersions {
+	return m.findVersions(m.host.registry.changes.versions.takeTenants())
+}
+
+func (m *Manager) findVersions(ids []chain.TenantID) ManifestVersions {
+	versions, known, handoffs := ManifestVersions{}, m.host.KnownVersions, m.host.listHandoffs()
+	for _, id := range ids {
+		version, hasMoved := handoffs[id]
+		if !hasMoved && !m.loaded.Load() {
+			version = known[id]
 		}
-		if version.Compare(versions[executor.id]) > 0 {
-			versions[executor.id] = version
+		if executor := m.host.registry.findExecutor(id); executor != nil {
+			reached := known[id]
+			if tenant := executor.getTenant(); tenant != nil && tenant.getBackup() != nil {
+				reached = tenant.getBackup().GetManifestVersion()
+			}
+			if reached.Compare(version) > 0 {
+				version = reached
+			}
 		}
+		versions[id] = version
 	}
 	return versions
 }

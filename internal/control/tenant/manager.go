@@ -129,6 +129,9 @@ func (m *Manager) ListUnprovedPaths() ([]string, error) {
 func (m *Manager) loadAll(ctx context.Context) {
 	m.reconcileTenants(ctx, maps.Keys(m.listCandidates()))
 	m.loaded.Store(true)
+	for id := range m.host.KnownVersions {
+		m.host.registry.changes.versions.addTenant(id)
+	}
 	if len(m.host.Stream.Index().Losses) == 0 {
 		return
 	}

@@ -17,6 +17,7 @@ type registry struct {
 	served    map[chain.TenantID]*Tenant
 	named     map[string]*Tenant
 	arriving  map[chain.TenantID]struct{}
+	changes   changeSets
 }
 
 type registeredExecutor struct {
@@ -39,6 +40,7 @@ func (r *registry) acquireExecutor(id chain.TenantID, create func() *executor) *
 	defer r.mutex.Unlock()
 	if r.executors[id] == nil {
 		r.executors[id] = &registeredExecutor{executor: create()}
+		r.changes.versions.addTenant(id)
 	}
 	r.executors[id].userCount++
 	return r.executors[id].executor
@@ -50,6 +52,7 @@ func (r *registry) releaseExecutor(id chain.TenantID, isUnused bool) {
 	defer r.mutex.Unlock()
 	if r.executors[id].userCount--; r.executors[id].userCount == 0 && isUnused {
 		delete(r.executors, id)
+		r.changes.recordChange(id)
 	}
 }
 
@@ -71,6 +74,7 @@ func (r *registry) indexState(id chain.TenantID, previous, state lifecycle.State
 	} else if state.IsArriving() {
 		r.arriving[id] = struct{}{}
 	}
+	r.changes.recordChange(id)
 }
 
 func (r *registry) findByName(name string) *Tenant {
@@ -83,6 +87,15 @@ func (r *registry) findByID(id chain.TenantID) *Tenant {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
 	return r.served[id]
+}
+
+func (r *registry) findExecutor(id chain.TenantID) *executor {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	if registered := r.executors[id]; registered != nil {
+		return registered.executor
+	}
+	return nil
 }
 
 func (r *registry) listTenants() []*Tenant {

@@ -3,6 +3,7 @@ package tenant
 import (
 	"sync"
 
+	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 )
@@ -17,16 +18,17 @@ type storedSpace struct {
 
 	mutex sync.Mutex
 	// entries is nil after releaseAll.
-	entries map[*Tenant]*storedEntry
+	entries map[chain.TenantID]*storedEntry
 }
 
 type storedEntry struct {
+	tenant      *Tenant
 	reservation *resource.Reservation
 	fileBytes   int64
 }
 
 func newStoredSpace(disk *resource.Pool) *storedSpace {
-	return &storedSpace{disk: disk, entries: map[*Tenant]*storedEntry{}}
+	return &storedSpace{disk: disk, entries: map[chain.TenantID]*storedEntry{}}
 }
 
 // recordTenant updates what tenant holds.
@@ -37,10 +39,10 @@ func (s *storedSpace) recordTenant(tenant *Tenant) {
 	if s.entries == nil {
 		return
 	}
-	entry := s.entries[tenant]
+	entry := s.entries[tenant.id]
 	if entry == nil {
-		entry = &storedEntry{reservation: s.disk.NewReservation(tenant.share)}
-		s.entries[tenant] = entry
+		entry = &storedEntry{tenant: tenant, reservation: s.disk.NewReservation(tenant.share)}
+		s.entries[tenant.id] = entry
 	}
 	if isKnown {
 		entry.fileBytes = fileBytes
@@ -58,7 +60,7 @@ func (s *storedSpace) measureFile(tenant *Tenant) (fileBytes int64, isKnown bool
 		return 0, true
 	}
 	s.mutex.Lock()
-	_, wasMeasured := s.entries[tenant]
+	_, wasMeasured := s.entries[tenant.id]
 	s.mutex.Unlock()
 	if wasMeasured {
 		return 0, false
@@ -67,15 +69,13 @@ func (s *storedSpace) measureFile(tenant *Tenant) (fileBytes int64, isKnown bool
 	return fileBytes, err == nil
 }
 
-// releaseUnloaded forgets the tenants that have been closed.
-func (s *storedSpace) releaseUnloaded() {
+// releaseIfUnloaded forgets the tenant id if it has been closed.
+func (s *storedSpace) releaseIfUnloaded(id chain.TenantID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for tenant, entry := range s.entries {
-		if tenant.requests.getClosedError() != nil {
-			entry.reservation.Release()
-			delete(s.entries, tenant)
-		}
+	if entry := s.entries[id]; entry != nil && entry.tenant.requests.getClosedError() != nil {
+		entry.reservation.Release()
+		delete(s.entries, id)
 	}
 }
 

@@ -108,7 +108,12 @@ func (s source) ReadRecords(after, through chain.Txid) (chain.Records, bool) {
 func (s source) FindLastTxid(maxTxid chain.Txid) chain.Txid { return s.log.FindLastTxid(maxTxid) }
 
 // ReleaseLog takes effect once maintenance has checkpointed through.
-func (s source) ReleaseLog(through chain.Txid) { s.retention.coveredTxid.Store(uint64(through)) }
+func (s source) ReleaseLog(through chain.Txid) {
+	s.retention.coveredTxid.Store(uint64(through))
+	s.host.registry.changes.maintenance.addTenant(s.id)
+}
+
+func (s source) OnManifestChanged() { s.host.registry.changes.recordChange(s.id) }
 
 func (s source) Directory() string { return s.executor.local.GetDirectory() }
 

@@ -57,6 +57,17 @@ func (h transferHost) ListTenants() (tenants []transfer.Tenant) {
 	return tenants
 }
 
+func (h transferHost) TakeChangedTenants() []chain.TenantID {
+	return h.registry.changes.standbys.takeTenants()
+}
+
+func (h transferHost) FindTenant(id chain.TenantID) transfer.Tenant {
+	if tenant := h.registry.findByID(id); tenant != nil {
+		return transferSource{tenant}
+	}
+	return nil
+}
+
 func (h transferHost) ListExecutors() (executors []transfer.Executor) {
 	for _, current := range h.registry.listExecutors() {
 		executors = append(executors, current)

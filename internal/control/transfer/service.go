@@ -59,6 +59,11 @@ type Options struct {
 type Host interface {
 	// ListTenants returns the served tenants, deleted ones included. A tenant is equal to itself in a later result.
 	ListTenants() []Tenant
+	// FindTenant returns the served tenant id, or nil.
+	FindTenant(id chain.TenantID) Tenant
+	// TakeChangedTenants returns the tenants whose state or manifest has changed, or whose database
+	// has opened, since its last call.
+	TakeChangedTenants() []chain.TenantID
 	// ListExecutors returns the executor of each tenant of which the node has anything.
 	ListExecutors() []Executor
 	// WithExecutor calls use with the one executor of id.

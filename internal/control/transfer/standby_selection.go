@@ -77,19 +77,36 @@ type standbyLink struct {
 
 // maintainStandbys gives each busy or large tenant a standby, and keeps that close to current.
 func (s *Service) maintainStandbys(ctx context.Context) {
-	var links map[Tenant]*standbyLink
+	// links omits the idle tenants that neither have nor need a standby.
+	links := map[chain.TenantID]*standbyLink{}
 	for range task.Repeat(ctx, "standby selection", followInterval) {
-		previous, now := links, time.Now()
-		links = make(map[Tenant]*standbyLink, len(previous))
-		for _, tenant := range s.Host.ListTenants() {
-			link := previous[tenant]
-			if link == nil {
-				link = s.newStandbyLink(tenant, now)
+		for _, id := range s.Host.TakeChangedTenants() {
+			if _, isLinked := links[id]; !isLinked {
+				links[id] = nil
 			}
-			links[tenant] = link
-			link.startStepIfDue(now)
+		}
+		now := time.Now()
+		for id, link := range links {
+			tenant := s.Host.FindTenant(id)
+			if tenant == nil {
+				delete(links, id)
+				continue
+			}
+			if link == nil || link.tenant != tenant {
+				link = s.newStandbyLink(tenant, now)
+				links[id] = link
+			}
+			wasOpen := tenant.IsOpen()
+			if link.startStepIfDue(now); !wasOpen && link.isUnused(now) {
+				delete(links, id)
+			}
 		}
 	}
+}
+
+func (l *standbyLink) isUnused(now time.Time) bool {
+	return !l.isRunning.Load() && now.Sub(l.demand.neededAt) >= standbyRetention &&
+		l.tenant.GetBackup().Manifest().Standby == ""
 }
 
 func (s *Service) newStandbyLink(tenant Tenant, now time.Time) *standbyLink {
