@@ -1,274 +1,153 @@
+// Package api assembles the public HTTP interface of a node from the packages gateway, sqlapi, operation and admin.
 package api
 
 import (
 	"context"
+	_ "embed"
 	"net/http"
 	"net/http/pprof"
-	"path/filepath"
-	"strings"
-	"time"
+	"slices"
 
 	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/failure"
-	"bilberry.dev/bilberry/internal/base/inbound"
 	"bilberry.dev/bilberry/internal/base/resource"
-	"bilberry.dev/bilberry/internal/base/task"
 	"bilberry.dev/bilberry/internal/base/timeslice"
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/control/peer"
-	"bilberry.dev/bilberry/internal/server/auth"
-	"bilberry.dev/bilberry/internal/server/hrana"
-	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/server/admin"
+	"bilberry.dev/bilberry/internal/server/gateway"
+	"bilberry.dev/bilberry/internal/server/operation"
+	"bilberry.dev/bilberry/internal/server/sqlapi"
 )
 
-// Options holds the dependencies of a Handler.
+// Backend is the node behind the API. The local tenants of its routes implement Tenant.
+type Backend interface {
+	gateway.Router
+	operation.Store
+	admin.Backend
+}
+
+// Tenant is a tenant that this node owns.
+type Tenant interface {
+	sqlapi.Tenant
+	admin.Tenant
+}
+
+// Options holds the dependencies of a Handler. See gateway.Options and admin.Options.
 type Options struct {
-	Backend Backend
-	Config  config.Config
-	// Clock decides when tokens expire.
-	Clock clock.Clock
-	// ExpiryClock decides when a revocation may be forgotten.
-	ExpiryClock clock.Clock
-	// FS holds the audit log. The default is vfs.OS.
-	FS vfs.FS
-	// Resources provides the memory and connections of requests.
-	Resources resource.Account
-	// Scheduler, if not nil, shares the cores between large request bodies and SQL.
-	Scheduler *timeslice.Scheduler
-	// Membership carries requests to other nodes.
-	Membership *cluster.Membership
-	// BucketKey converts a prefix-relative object key to the form that users see.
-	BucketKey func(key string) string
+	Backend      Backend
+	Config       config.Config
+	Clock        clock.Clock
+	ExpiryClock  clock.Clock
+	FS           vfs.FS
+	Resources    resource.Account
+	Scheduler    *timeslice.Scheduler
+	Membership   *cluster.Membership
+	BucketKey    func(key string) string
+	RepeatedStop <-chan struct{}
 	// Metrics, if not nil, serves /metrics and observes every request.
 	Metrics Metrics
 	// Console, if not nil, serves /console/ and does its own authentication.
 	Console http.Handler
-	// Once RepeatedStop is closed, WaitForRunningCalls returns.
-	RepeatedStop <-chan struct{}
 }
 
-// Metrics serves /metrics. A route is a name from a fixed set.
+// Metrics serves /metrics.
 type Metrics interface {
 	http.Handler
-	ObserveRequest(route string, statusCode int, duration time.Duration)
+	gateway.RequestObserver
 }
 
 // Handler serves every route of a node except those under /internal/.
 type Handler struct {
-	options        Options
-	backend        Backend
-	mux            *http.ServeMux
-	root           http.Handler // mux, behind the CORS policy
-	authenticator  *auth.Authenticator
-	sqlServer      *hrana.Server
-	forwarder      cluster.Forwarder
-	limits         *limits
-	sequential     *sequentialClients
-	operations     *operationTable
-	tokenChecks    *tokenChecks
-	failureReports *rateTable[scope]
-	auditLog       auditLog
-	pastAuditTimes *pastAuditTimes
-	routeTimeout   time.Duration
-	running        runningCalls
-	// hijacked holds the WebSockets and multiplexed requests, for which http.Server.Shutdown does not wait.
-	hijacked *task.Group
-	// lifetime ends when the Handler is closed.
-	lifetime    context.Context
-	endLifetime context.CancelFunc
+	Gateway    *gateway.Gateway
+	SQL        *sqlapi.Handler
+	Operations *operation.Runner
+	Admin      *admin.Handler
+	metrics    Metrics
 }
 
 // NewHandler returns a Handler. options.Config must be valid.
 func NewHandler(options Options) *Handler {
-	settings := options.Config
-	h := &Handler{
-		options:        options,
-		backend:        options.Backend,
-		mux:            http.NewServeMux(),
-		authenticator:  auth.NewAuthenticator(settings.AdminToken, settings.ClusterSecret, settings.TokenKeys, options.Clock),
-		limits:         newLimits(settings, options.Resources, options.Scheduler),
-		sequential:     newSequentialClients(options.Resources.Machine.CPUs),
-		operations:     newOperationTable(settings.NodeID),
-		auditLog:       auditLog{files: vfs.OrOS(options.FS), path: filepath.Join(settings.DataDir, "audit.log"), node: settings.NodeID},
-		tokenChecks:    newTokenChecks(),
-		failureReports: newRateTable[scope](failureReportRate, failureReportRate),
-		pastAuditTimes: newPastAuditTimes(),
-		routeTimeout:   defaultRouteTimeout,
-		running:        newRunningCalls(),
-	}
-	h.sqlServer = hrana.NewServer(hrana.Options{
-		NodeID: settings.NodeID, RedeemAtIssuer: h.redeemBatonAtIssuer, Memory: options.Resources.Memory,
-		UnusedBatons:   takeUnusedBatons(vfs.OrOS(options.FS), settings.DataDir),
-		QueryEntryNode: h.queryEntryNode, QueryFormerOwners: h.queryFormerOwners, BatonKeys: settings.TokenKeys,
+	entry := gateway.New(gateway.Options{
+		Router: options.Backend, Config: options.Config, Clock: options.Clock, FS: options.FS,
+		Resources: options.Resources, Scheduler: options.Scheduler, Membership: options.Membership,
+		BucketKey: options.BucketKey, Metrics: options.Metrics, RepeatedStop: options.RepeatedStop,
 	})
-	h.lifetime, h.endLifetime = context.WithCancel(context.Background())
-	h.hijacked = task.NewGroup(h.lifetime)
-	h.forwarder = cluster.Forwarder{
-		Membership:     options.Membership,
-		SuspectTimeout: settings.SuspectTimeout,
-		AbandonTimeout: settings.SuspectTimeout + min(settings.FailoverTimeout, transferTimeout),
+	h := &Handler{
+		Gateway: entry, SQL: sqlapi.NewHandler(entry), Operations: operation.NewRunner(entry, options.Backend),
+		metrics: options.Metrics,
 	}
-	h.registerRoutes()
-	h.root = allowOrigins(settings.CORSAllowedOrigins, h.mux)
+	h.Admin = admin.NewHandler(admin.Options{
+		Gateway: entry, Operations: h.Operations, Backend: options.Backend,
+		ExpiryClock: options.ExpiryClock, RecordPeriod: h.SQL.RecordPeriod,
+	})
+	for _, route := range h.ListEndpoints() {
+		entry.RegisterEndpoint(route)
+	}
+	profilers := map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace}
+	for name, handler := range profilers {
+		entry.RegisterEndpoint(gateway.Endpoint{
+			Pattern: "GET /debug/pprof/" + name, Name: "pprof", Query: []string{"seconds", "debug", "gc"},
+			Serve: gateway.AdaptHandler(handler),
+		})
+	}
+	if options.Console != nil {
+		entry.Mount("/console/", options.Console)
+		entry.Mount("GET /{$}", http.RedirectHandler("/console/", http.StatusFound))
+	}
 	return h
+}
+
+// ListEndpoints returns the routes that openapi.yaml describes.
+func (h *Handler) ListEndpoints() []gateway.Endpoint {
+	return slices.Concat(h.SQL.ListEndpoints(), h.Admin.ListEndpoints(), h.Operations.ListEndpoints(), []gateway.Endpoint{
+		{Pattern: "GET /v1/openapi.yaml", Name: "get_openapi", Public: true, Serve: serveOpenAPI},
+		{Pattern: "GET /metrics", Name: "get_metrics", Public: true, Serve: h.serveMetrics},
+	})
+}
+
+//go:embed openapi.yaml
+var openAPIDocument []byte
+
+func serveOpenAPI(c *gateway.Call) error {
+	c.Writer.Header().Set("Content-Type", "application/yaml")
+	_, err := c.Writer.Write(openAPIDocument)
+	return err
+}
+
+func (h *Handler) serveMetrics(c *gateway.Call) error {
+	if h.metrics == nil {
+		return failure.Errorf(failure.NotFound, "this node exposes no metrics")
+	}
+	return gateway.AdaptHandler(h.metrics)(c)
 }
 
 // ServeHTTP implements http.Handler.
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	h.root.ServeHTTP(writer, request)
+	h.Gateway.ServeHTTP(writer, request)
 }
 
 // HandlePeers makes server answer the calls that the Handlers of other nodes make.
 func (h *Handler) HandlePeers(server *peer.Server) {
-	forkMethod.Handle(server, h.forkForPeer)
-	redeemBatonMethod.Handle(server, h.redeemBatonForPeer)
-	queryPeriodMethod.Handle(server, h.answerPeriodQuery)
-	h.handleFailureCalls(server)
-	server.HandleMultiplexed(h.lifetime, h.hijacked.Admit)
+	h.Admin.HandlePeers(server)
+	h.SQL.HandlePeers(server)
+	server.HandleMultiplexed(h.Gateway.Lifetime, h.Gateway.Hijacked.Admit)
 }
 
+// WaitForRunningCalls is the first step of a stop. See gateway.Gateway.WaitForRunningCalls.
+func (h *Handler) WaitForRunningCalls(ctx context.Context) { h.Gateway.WaitForRunningCalls(ctx) }
+
+// PrepareListenerClose must precede the closing of the listener of h.
+func (h *Handler) PrepareListenerClose() { h.SQL.PrepareListenerClose() }
+
 // Shutdown is http.Server.Shutdown for the WebSockets and the multiplexed requests.
-func (h *Handler) Shutdown(ctx context.Context) {
-	select {
-	case <-closeGroup(h.hijacked):
-	case <-ctx.Done():
-	}
-}
+func (h *Handler) Shutdown(ctx context.Context) { h.Gateway.Shutdown(ctx) }
 
 // Close closes the open SQL streams, cancels the running operations and waits for them.
 func (h *Handler) Close() {
-	h.endLifetime()
-	saveUnusedBatons(vfs.OrOS(h.options.FS), h.options.Config.DataDir, h.sqlServer.Close())
-	h.operations.awaitOperations()
-}
-
-func (h *Handler) registerRoutes() {
-	for _, route := range h.listEndpoints() {
-		h.registerEndpoint(route)
-	}
-	h.registerEndpoint(h.newMessageEndpoint())
-	h.registerEndpoint(endpoint{pattern: "GET /db/{name}", name: "socket", public: true, serve: h.serveSocket})
-	h.registerEndpoint(endpoint{pattern: "/", name: "unknown", public: true, serve: h.serveUnknownRoute})
-	for name, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
-		h.registerEndpoint(endpoint{
-			pattern: "GET /debug/pprof/" + name, name: "pprof", query: []string{"seconds", "debug", "gc"}, serve: adaptHandler(handler),
-		})
-	}
-	if h.options.Console != nil {
-		h.mux.Handle("/console/", h.options.Console)
-		h.mux.Handle("GET /{$}", http.RedirectHandler("/console/", http.StatusFound))
-	}
-}
-
-func adaptHandler(handler http.Handler) func(*call) error {
-	return func(c *call) error {
-		handler.ServeHTTP(&c.writer, c.request)
-		return nil
-	}
-}
-
-func (h *Handler) registerEndpoint(route endpoint) {
-	h.mux.HandleFunc(route.pattern, func(writer http.ResponseWriter, request *http.Request) {
-		startTime := time.Now()
-		c := newCall(writer, request, &route)
-		if err := h.serveCall(c); err != nil && !h.answerRefusedBody(c, err) {
-			h.writeError(c, c.hideUnknownName(err))
-		}
-		h.observeCall(c, startTime)
-	})
-}
-
-func (h *Handler) observeCall(c *call, startTime time.Time) {
-	if h.options.Metrics != nil && !c.fromPeer && !c.isUpgraded {
-		h.options.Metrics.ObserveRequest(c.endpoint.name, c.writer.statusCode, time.Since(startTime))
-	}
-}
-
-// serveCall applies the checks that every route shares, then runs the route.
-func (h *Handler) serveCall(c *call) error {
-	if c.endpoint.public {
-		return c.endpoint.serve(c)
-	}
-	if err := h.authenticateCall(c); err != nil {
-		return err
-	}
-	if c.tenantName != "" && !c.isAddressedByID() {
-		if err := catalog.ValidateName(c.tenantName); err != nil && !c.identity.Admin {
-			return c.identity.NewOtherTenantError()
-		} else if err != nil {
-			return err
-		}
-	}
-	if err := c.parseQuery(); err != nil {
-		return err
-	}
-	if c.onlyAuthorizes {
-		return c.endpoint.serve(c)
-	}
-	if err := h.recheckRefusedToken(c.getContext(), c.credentials); err != nil {
-		return err
-	}
-	releaseConnection, err := inbound.Protect(c.getContext(), c.getOwner())
-	if inbound.ShouldClose(c.getContext()) {
-		c.writer.Header().Set("Connection", "close")
-	}
-	if err != nil {
-		return c.convertAttemptRefusal(err)
-	}
-	defer releaseConnection()
-	defer h.running.addCall()()
-	defer c.releaseReservations()
-	if err := h.limits.admitCall(c); err != nil {
-		return c.convertAttemptRefusal(err)
-	}
-	if err := h.bufferBody(c); err != nil {
-		return err
-	}
-	if c.fromPeer {
-		c.isSequential = c.request.Header.Get(sequentialHeader) != ""
-	} else if cadence := inbound.GetCadence(c.getContext()); cadence != nil {
-		c.isSequential = cadence.BeginRequest(time.Now()) || c.isSequential
-		defer func() { cadence.EndRequest(time.Now()) }()
-	}
-	return c.endpoint.serve(c)
-}
-
-func (h *Handler) authenticateCall(c *call) (err error) {
-	if secret := c.request.Header.Get(peer.SecretHeader); secret != "" {
-		if !h.authenticator.IsClusterSecret(secret) {
-			return failure.Errorf(failure.Unauthorized, "the forwarding node's cluster_secret differs from this node's")
-		}
-		c.fromPeer = true
-		c.onlyAuthorizes = c.endpoint.body == hranaBody && c.request.Header.Get(authorizeOnlyHeader) != ""
-	}
-	scheme, token, _ := strings.Cut(c.request.Header.Get("Authorization"), " ")
-	if !strings.EqualFold(scheme, "Bearer") {
-		token = ""
-	}
-	c.token, c.clientAddress = strings.TrimSpace(token), c.getClientAddress()
-	if c.identity, err = h.authenticator.Authenticate(c.token); err != nil {
-		return err
-	}
-	return c.identity.CheckAccess(c.tenantName, c.endpoint.access)
-}
-
-func (h *Handler) serveUnknownRoute(c *call) error {
-	var allowed []string
-	for _, method := range []string{http.MethodGet, http.MethodPut, http.MethodPost, http.MethodPatch, http.MethodDelete} {
-		if _, pattern := h.mux.Handler(&http.Request{Method: method, URL: c.request.URL}); pattern != "/" {
-			allowed = append(allowed, method)
-		}
-	}
-	switch {
-	case len(allowed) > 0:
-		c.writer.Header().Set("Allow", strings.Join(allowed, ", "))
-		return c.writeJSON(http.StatusMethodNotAllowed, failure.Errorf(failure.InvalidRequest,
-			"method %s is not allowed here, expected %s", c.request.Method, strings.Join(allowed, " or ")))
-	case strings.HasPrefix(c.request.URL.Path, "/db/"):
-		return failure.Errorf(failure.NotFound,
-			"no route for %.200q; give a libSQL driver the URL http(s)://HOST/db/TENANT/ with its trailing slash", c.request.URL.Path)
-	}
-	return failure.Errorf(failure.NotFound, "no route for %.200q; /v1/openapi.yaml lists the routes", c.request.URL.Path)
+	h.Gateway.Close()
+	h.SQL.Close()
+	h.Operations.AwaitOperations()
 }

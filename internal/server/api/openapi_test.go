@@ -1,4 +1,4 @@
-package api
+package api_test
 
 import (
 	"encoding/json"
@@ -14,10 +14,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/server/api/apitest"
+	"bilberry.dev/bilberry/internal/server/gateway"
 )
 
 func loadDocument(t *testing.T) *openapi3.T {
-	document, err := openapi3.NewLoader().LoadFromData(openAPIDocument)
+	document, err := openapi3.NewLoader().LoadFromFile("openapi.yaml")
 	require.NoError(t, err)
 	require.NoError(t, document.Validate(t.Context()))
 	return document
@@ -30,22 +32,22 @@ func TestOpenAPIDescribesEveryRouteAndResponse(t *testing.T) {
 			operations[method+" "+path] = operation
 		}
 	}
-	routes := (&Handler{}).listEndpoints()
+	routes := apitest.StartCluster(t, 1).Nodes[0].Handler.ListEndpoints()
 	assert.Len(t, operations, len(routes))
 	for _, route := range routes {
-		t.Run(route.name, func(t *testing.T) {
-			operation := operations[strings.TrimSuffix(route.pattern, "{$}")]
+		t.Run(route.Name, func(t *testing.T) {
+			operation := operations[strings.TrimSuffix(route.Pattern, "{$}")]
 			require.NotNil(t, operation)
-			assert.Equal(t, route.name, operation.OperationID)
-			assert.Equal(t, route.public, operation.Security != nil)
+			assert.Equal(t, route.Name, operation.OperationID)
+			assert.Equal(t, route.Public, operation.Security != nil)
 			var query []string
 			for _, parameter := range operation.Parameters {
 				if parameter.Value.In == openapi3.ParameterInQuery {
 					query = append(query, parameter.Value.Name)
 				}
 			}
-			assert.ElementsMatch(t, route.query, query)
-			if route.name == "socket" {
+			assert.ElementsMatch(t, route.Query, query)
+			if route.Name == "socket" {
 				return // The drivers in test/clients make the handshake.
 			}
 			checkResponse(t, route, operation, "Prefer: none")
@@ -54,20 +56,20 @@ func TestOpenAPIDescribesEveryRouteAndResponse(t *testing.T) {
 	}
 }
 
-func checkResponse(t *testing.T, route endpoint, operation *openapi3.Operation, header string) {
-	nodes := startCluster(t, 2).nodes
-	if route.name != "create" {
-		nodes[1].createTenant("shop")
+func checkResponse(t *testing.T, route gateway.Endpoint, operation *openapi3.Operation, header string) {
+	nodes := apitest.StartCluster(t, 2).Nodes
+	if route.Name != "create" {
+		nodes[1].CreateTenant("shop")
 	}
 	var operationID string
-	if route.name == "get_operation" {
-		operationID = nodes[1].startRestore(adminToken, "shop")
+	if route.Name == "get_operation" {
+		operationID = nodes[1].StartRestore(apitest.AdminToken, "shop")
 	}
-	target, body := buildSampleRequest(route, "shop", operationID)
-	response, body := nodes[0].sendRequest(adminToken, target, body, header)
-	nodes[1].handler.operations.awaitOperations()
+	target, body := apitest.BuildSampleRequest(route, "shop", operationID)
+	response, body := nodes[0].SendRequest(apitest.AdminToken, target, body, header)
+	nodes[1].Handler.Operations.AwaitOperations()
 	require.Less(t, response.StatusCode, http.StatusMultipleChoices, body)
-	if route.body == hranaBody {
+	if route.Body == gateway.SQLRequestBody {
 		return
 	}
 	described := operation.Responses.Status(response.StatusCode)

@@ -13,7 +13,9 @@ import (
 	"bilberry.dev/bilberry/internal/control/peer"
 	"bilberry.dev/bilberry/internal/control/tenant"
 	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/server/admin"
 	"bilberry.dev/bilberry/internal/server/api"
+	"bilberry.dev/bilberry/internal/server/gateway"
 	"bilberry.dev/bilberry/internal/store/catalog"
 )
 
@@ -24,6 +26,8 @@ const (
 
 // backend implements api.Backend.
 type backend struct{ *node }
+
+var _ api.Tenant = apiTenant{}
 
 // apiTenant implements api.Tenant.
 type apiTenant struct {
@@ -45,16 +49,16 @@ func (t apiTenant) Delete(ctx context.Context) error {
 
 func (t apiTenant) Move(ctx context.Context, node string) error { return t.Place(ctx, node) }
 
-func (t apiTenant) Export(ctx context.Context) (api.View, error) { return t.Tenant.Export(ctx) }
+func (t apiTenant) Export(ctx context.Context) (admin.View, error) { return t.Tenant.Export(ctx) }
 
-func (b backend) Route(ctx context.Context, name string, refresh bool) (api.Route, error) {
+func (b backend) Route(ctx context.Context, name string, refresh bool) (gateway.Route, error) {
 	if current := b.current.Load(); current != nil {
 		if local := current.Tenants.FindByName(name); local != nil {
-			return api.Route{Local: apiTenant{local, b.node}}, nil
+			return gateway.Route{Local: apiTenant{local, b.node}}, nil
 		}
 	}
 	if err := b.waitUntilJoined(ctx); err != nil {
-		return api.Route{}, err
+		return gateway.Route{}, err
 	}
 	location, err := b.router.Locate(ctx, name, refresh)
 	if err == nil && !refresh && b.membership.IsStuckStarting(ctx, location.Node) {
@@ -62,13 +66,13 @@ func (b backend) Route(ctx context.Context, name string, refresh bool) (api.Rout
 		location, err = b.router.Locate(ctx, name, true)
 	}
 	if err != nil || location.Node != b.config.NodeID {
-		return api.Route{Owner: location.Address}, err
+		return gateway.Route{Owner: location.Address}, err
 	}
 	local, err := b.loadTenant(ctx, location.Tenant)
 	if err != nil && !refresh && ctx.Err() == nil {
 		return b.Route(ctx, name, true)
 	}
-	return api.Route{Local: apiTenant{local, b.node}}, err
+	return gateway.Route{Local: apiTenant{local, b.node}}, err
 }
 
 // waitUntilJoined keeps a node that may have been given the wrong store from answering with its content.
@@ -102,7 +106,7 @@ func (b backend) PlaceTenant(ctx context.Context, excluded []string) (peer.Addre
 
 func (b backend) IsDraining() bool { return b.membership.Self().Draining }
 
-func (b backend) Create(ctx context.Context, name string, options adminapi.CreateRequest) (api.Tenant, error) {
+func (b backend) Create(ctx context.Context, name string, options adminapi.CreateRequest) (admin.Tenant, error) {
 	manager, err := b.getManager()
 	if err != nil {
 		return nil, err
@@ -113,7 +117,7 @@ func (b backend) Create(ctx context.Context, name string, options adminapi.Creat
 
 func (b backend) Import(
 	ctx context.Context, name string, input io.Reader, options adminapi.ImportOptions,
-) (api.Tenant, adminapi.ImportReport, error) {
+) (admin.Tenant, adminapi.ImportReport, error) {
 	manager, err := b.getManager()
 	if err != nil {
 		return nil, adminapi.ImportReport{}, err
@@ -122,7 +126,7 @@ func (b backend) Import(
 	return apiTenant{imported, b.node}, report, err
 }
 
-func (b backend) Fork(ctx context.Context, request api.ForkRequest) (api.Tenant, chain.Position, error) {
+func (b backend) Fork(ctx context.Context, request admin.ForkRequest) (admin.Tenant, chain.Position, error) {
 	manager, err := b.getManager()
 	if err != nil {
 		return nil, chain.Position{}, err

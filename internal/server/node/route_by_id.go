@@ -9,31 +9,31 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/directory"
 	"bilberry.dev/bilberry/internal/format/manifest"
-	"bilberry.dev/bilberry/internal/server/api"
+	"bilberry.dev/bilberry/internal/server/gateway"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
-func (b backend) RouteByID(ctx context.Context, id chain.TenantID) (api.Route, error) {
+func (b backend) RouteByID(ctx context.Context, id chain.TenantID) (gateway.Route, error) {
 	if err := b.waitUntilJoined(ctx); err != nil {
-		return api.Route{}, err
+		return gateway.Route{}, err
 	}
 	current, err := catalog.ReadManifest(ctx, b.store, id)
 	switch {
 	case errors.Is(err, objectstore.ErrNotFound):
 		if location, found, err := b.router.FindOwnerDuringRebuild(ctx, directory.FormatIDKey(id)); err != nil {
-			return api.Route{}, err
+			return gateway.Route{}, err
 		} else if found {
 			return b.routeToOwner(ctx, id, location.Node)
 		}
-		return api.Route{}, failure.Errorf(failure.TenantNotFound, "no tenant has the id %s", id)
+		return gateway.Route{}, failure.Errorf(failure.TenantNotFound, "no tenant has the id %s", id)
 	case failure.CodeOf(err) == failure.Internal:
-		return api.Route{}, failure.Errorf(failure.Unavailable, "locate tenant %s: %w", id, err)
+		return gateway.Route{}, failure.Errorf(failure.Unavailable, "locate tenant %s: %w", id, err)
 	case err != nil:
-		return api.Route{}, err
+		return gateway.Route{}, err
 	}
 	if err := commit.CheckNotExpired(current.Manifest); err != nil {
-		return api.Route{}, err
+		return gateway.Route{}, err
 	}
 	return b.routeToOwner(ctx, id, current.Manifest.Owner.Stream.Node)
 }
@@ -52,11 +52,11 @@ func (b backend) ReadManifest(ctx context.Context, id chain.TenantID) (*manifest
 	return current.Manifest, commit.CheckNotExpired(current.Manifest)
 }
 
-func (b backend) routeToOwner(ctx context.Context, id chain.TenantID, owner string) (api.Route, error) {
+func (b backend) routeToOwner(ctx context.Context, id chain.TenantID, owner string) (gateway.Route, error) {
 	if owner != b.config.NodeID {
 		record, err := b.membership.GetRecord(ctx, owner)
-		return api.Route{Owner: record.Address}, err
+		return gateway.Route{Owner: record.Address}, err
 	}
 	local, err := b.loadTenant(ctx, id)
-	return api.Route{Local: apiTenant{local, b.node}}, err
+	return gateway.Route{Local: apiTenant{local, b.node}}, err
 }

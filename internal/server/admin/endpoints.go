@@ -1,0 +1,60 @@
+package admin
+
+import (
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/server/gateway"
+)
+
+// ListEndpoints returns the admin routes. Each has its entry in openapi.yaml.
+func (h *Handler) ListEndpoints() []gateway.Endpoint {
+	const tenant, owner = "/v1/tenants/{name}", adminapi.AccessOwner
+	point, expectedID := []string{"txid", "timestamp", "expected_id"}, []string{"expected_id"}
+	onOwner, repeatable := h.routeToOwner, h.operations.MakeRepeatable
+	return []gateway.Endpoint{
+		{Pattern: "PUT " + tenant, Name: "create", Query: []string{"dry_run", "allow"}, Body: gateway.JSONOrDatabaseBody,
+			Serve: h.serveCreate},
+		{Pattern: "GET " + tenant, Name: "get_status", Access: owner, Query: []string{"include_deleted"}, AllowsDeleted: true,
+			AllowsID: true, Serve: onOwner(serveStatus)},
+		{Pattern: "PATCH " + tenant, Name: "update_settings", Body: gateway.JSONBody, AllowsDeleted: true,
+			AllowsID: true, Serve: onOwner(h.serveUpdateSettings)},
+		{Pattern: "DELETE " + tenant, Name: "delete", Access: owner, ForkRule: gateway.CreatorOrForkToken,
+			Serve: onOwner(h.serveDelete)},
+		{Pattern: "GET " + tenant + "/export", Name: "export", Serve: onOwner(h.limitOperations(h.serveExport))},
+		{Pattern: "GET " + tenant + "/download", Name: "download", Query: point, AllowsDeleted: true,
+			AllowsID: true, Serve: onOwner(h.limitOperations(h.serveDownload))},
+		{Pattern: "GET " + tenant + "/point", Name: "resolve_point", Access: owner, Query: point, AllowsDeleted: true,
+			AllowsID: true, Serve: onOwner(h.servePoint)},
+		{Pattern: "GET " + tenant + "/generations", Name: "list_generations", Query: expectedID, AllowsDeleted: true,
+			AllowsID: true, Serve: onOwner(serveGenerations)},
+		{Pattern: "POST " + tenant + "/sync", Name: "sync", Serve: onOwner(h.newJobHandler(Tenant.Sync))},
+		repeatable(gateway.Endpoint{Pattern: "POST " + tenant + "/fork", Name: "fork", Access: owner, Body: gateway.JSONBody, AllowsDeleted: true,
+			Query: expectedID, Serve: onOwner(h.serveFork)}),
+		repeatable(gateway.Endpoint{Pattern: "POST " + tenant + "/restore", Name: "restore", Access: owner, Body: gateway.JSONBody, AllowsDeleted: true,
+			Query: []string{"expected_id", "keep_deleted"}, Serve: onOwner(h.serveRestore)}),
+		{Pattern: "GET " + tenant + "/forks", Name: "list_forks", Access: owner, Query: []string{"cursor", "limit"},
+			AllowsDeleted: true, Serve: onOwner(serveForkList)},
+		repeatable(gateway.Endpoint{Pattern: "POST " + tenant + "/reset", Name: "reset", Access: owner, ForkRule: gateway.CreatorOnly,
+			Body: gateway.JSONBody, Serve: onOwner(h.serveReset)}),
+		{Pattern: "POST " + tenant + "/snapshot", Name: "snapshot", Serve: onOwner(h.newJobHandler(Tenant.Snapshot))},
+		{Pattern: "POST " + tenant + "/compact", Name: "compact", Serve: onOwner(h.newJobHandler(Tenant.Compact))},
+		{Pattern: "POST " + tenant + "/verify", Name: "verify", Query: expectedID, Body: gateway.ManifestBody, AllowsDeleted: true,
+			Serve: onOwner(h.serveVerify)},
+		{Pattern: "POST " + tenant + "/move", Name: "move", Body: gateway.JSONBody, AllowsDeleted: true, Serve: onOwner(h.serveMove)},
+		{Pattern: "POST " + tenant + "/tokens", Name: "create_token", Access: owner, ForkRule: gateway.CreatorOnly,
+			Body: gateway.JSONBody, Serve: onOwner(h.serveCreateToken)},
+		{Pattern: "POST " + tenant + "/tokens/revoke", Name: "revoke_tokens", Access: owner, ForkRule: gateway.CreatorOnly,
+			Body: gateway.JSONBody, AllowsDeleted: true, Serve: onOwner(h.serveRevokeTokens)},
+
+		{Pattern: "GET /v1/tenants", Name: "list_tenants", Query: []string{"cursor", "limit", "include_deleted", "prefix"},
+			Serve: h.serveTenantList},
+		{Pattern: "GET /v1/nodes", Name: "list_nodes", Query: []string{"cursor", "limit"}, Serve: h.serveNodeList},
+		{Pattern: "POST /v1/nodes/{node}/drain", Name: "drain", Serve: h.serveDrain},
+		{Pattern: "POST /v1/nodes/{node}/remove", Name: "remove_node", Body: gateway.JSONBody, Serve: h.serveRemoveNode},
+		{Pattern: "POST /v1/nodes/{node}/accept-loss", Name: "accept_loss", Body: gateway.JSONBody, Serve: h.serveAcceptLoss},
+		{Pattern: "GET /v1/positions", Name: "get_positions", Serve: h.servePositions},
+		{Pattern: "GET /v1/fleet", Name: "get_fleet", Query: []string{"local"}, Serve: h.serveFleet},
+
+		{Pattern: "GET /healthz", Name: "get_health", Public: true, Serve: h.serveHealth},
+		{Pattern: "GET /readyz", Name: "get_readiness", Public: true, Serve: h.serveReadiness},
+	}
+}

@@ -1,0 +1,58 @@
+package admin
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/server/gateway"
+	"bilberry.dev/bilberry/internal/store/catalog"
+)
+
+func (h *Handler) serveTenantList(c *gateway.Call) error {
+	limit, err := c.GetLimitParameter()
+	if err != nil {
+		return err
+	}
+	includeDeleted, err := c.GetBoolParameter("include_deleted")
+	if err != nil {
+		return err
+	}
+	cursor, prefix := c.Query.Get("cursor"), c.Query.Get("prefix")
+	if prefix != "" && catalog.ValidateName(prefix) != nil { // Every prefix of a name is a valid name.
+		return c.WriteJSON(http.StatusOK, adminapi.TenantList{})
+	}
+	tenants, next, err := tenantLister(func(after string) ([]adminapi.TenantEntry, string, error) {
+		return h.backend.ListTenants(c.GetContext(), after, limit, includeDeleted)
+	}).listWithPrefix(cursor, prefix)
+	tenants = slices.DeleteFunc(tenants, func(tenant adminapi.TenantEntry) bool { return tenant.DeletedAt != nil && !includeDeleted })
+	return c.WriteResult(adminapi.TenantList{Tenants: tenants, NextCursor: next}, err)
+}
+
+// tenantLister returns the page of tenants that follows the name after, and the cursor of the next page.
+type tenantLister func(after string) ([]adminapi.TenantEntry, string, error)
+
+// listWithPrefix is list for the names that start with prefix.
+func (list tenantLister) listWithPrefix(cursor, prefix string) ([]adminapi.TenantEntry, string, error) {
+	tenants, next, err := list(advanceCursor(cursor, prefix))
+	// In byte order "shop/" is between the cursor "shop.~" and the prefix "shop0", and must not take up the page.
+	if stem, hasZero := strings.CutSuffix(prefix, "0"); hasZero && stem != "" && err == nil &&
+		(next == stem || len(tenants) > 0 && tenants[0].Name == stem) {
+		tenants, next, err = list(stem)
+	}
+	if !strings.HasPrefix(next, prefix) {
+		next = ""
+	}
+	return slices.DeleteFunc(tenants, func(tenant adminapi.TenantEntry) bool { return !strings.HasPrefix(tenant.Name, prefix) }), next, err
+}
+
+// advanceCursor moves cursor past every name that is listed before the names with prefix.
+func advanceCursor(cursor, prefix string) string {
+	if cursor+"/" > prefix {
+		return cursor
+	}
+	preceding := []byte(prefix + "~") // "~" follows every character of a name.
+	preceding[len(prefix)-1]--
+	return strings.ReplaceAll(string(preceding), "/", ".") // SeaweedFS sorts a slash before every other character.
+}

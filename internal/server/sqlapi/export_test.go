@@ -1,0 +1,14 @@
+package sqlapi
+
+import (
+	"bilberry.dev/bilberry/internal/server/gateway"
+	"bilberry.dev/bilberry/internal/server/hrana"
+)
+
+const RefusedTokenDelay = refusedTokenDelay
+
+func (h *Handler) GetFailureLog() *hrana.FailureLog { return h.sqlServer.Failures }
+
+func (h *Handler) SetFailureReportRate(perSecond, burst int) {
+	h.failureReports = gateway.NewRateTable[gateway.Scope](perSecond, burst)
+}

@@ -1,0 +1,69 @@
+package sqlapi
+
+import (
+	"context"
+	"net/http"
+
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/server/gateway"
+	"bilberry.dev/bilberry/internal/server/hrana"
+	"bilberry.dev/bilberry/internal/sqlite/engine"
+)
+
+// serveSQL builds the Target of every SQL transport.
+func (h *Handler) serveSQL(c *gateway.Call, tenant Tenant, serve func(context.Context, hrana.Target) error) error {
+	if c.OnlyAuthorizes {
+		return h.answerAuthorization(c, tenant)
+	}
+	readOnly := c.Identity.Access == adminapi.AccessReadOnly
+	if err := h.gateway.Limits.CheckRate(tenant.GetShare().Tenant, readOnly); err != nil {
+		return err
+	}
+	ctx, err := applyQueryTimeout(c.GetContext(), c)
+	if err != nil {
+		return err
+	}
+	target := hrana.Target{
+		Memory:     &c.Memory,
+		Decoding:   &c.Decoding,
+		Owner:      c.GetOwner(),
+		Tenant:     tenant.ID(),
+		TenantName: c.TenantName,
+		Ownership:  tenant.GetOwnership(),
+		ReadOnly:   readOnly,
+		OpenSession: func(ctx context.Context) (*engine.Session, error) {
+			session, err := tenant.OpenSession(ctx, readOnly)
+			if err == nil {
+				session.SetClientID(c.Identity.TokenID)
+			}
+			return session, err
+		},
+	}
+	if c.PointText != nil {
+		if err := h.bindPoint(c, tenant, &target); err != nil {
+			return err
+		}
+		return serve(ctx, target)
+	}
+	return h.sequential.runRequest(ctx, tenant.ID(), c.IsSequential, func(ctx context.Context) error {
+		return serve(ctx, target)
+	})
+}
+
+// answerAuthorization serves AuthorizeAtOwner, after admitToTenant.
+func (h *Handler) answerAuthorization(c *gateway.Call, tenant Tenant) error {
+	if err := c.ConfirmOwnership(tenant); err != nil {
+		return err
+	}
+	if c.PointText != nil {
+		point, err := parsePathPoint(*c.PointText)
+		if err == nil {
+			err = h.auditPastAccess(c, tenant, point)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	c.Writer.WriteHeader(http.StatusOK)
+	return nil
+}
