@@ -10,7 +10,9 @@ import (
 	"bilberry.dev/bilberry/internal/backup/repair"
 	"bilberry.dev/bilberry/internal/backup/resources"
 	"bilberry.dev/bilberry/internal/backup/restore"
+	"bilberry.dev/bilberry/internal/backup/verify"
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
 )
 
@@ -44,20 +46,64 @@ func (t *Tenant) ProveRestorable(ctx context.Context, position chain.Position) e
 		if err := t.coverLog(ctx, position.Txid); err != nil {
 			return err
 		}
-		options, err := t.resources.BuildRestoreOptions(ctx)
-		if err != nil {
-			return err
-		}
+		return t.provePosition(ctx, position)
+	})
+}
+
+func (t *Tenant) provePosition(ctx context.Context, position chain.Position) error {
+	options, err := t.resources.BuildRestoreOptions(ctx)
+	if err != nil {
+		return err
+	}
+	reader, err := restore.Open(ctx, t.resources.Store, t.resources.ID)
+	if err != nil {
+		return err
+	}
+	bypassed, err := release.ProvePosition(ctx, reader, position, options)
+	if len(bypassed) > 0 {
+		t.ReportRestoreDamage(nil, bypassed...)
+	}
+	return err
+}
+
+// ProveUndoPoint is ProveRestorable for a published position, except that it leaves intact packs uncompacted.
+func (t *Tenant) ProveUndoPoint(ctx context.Context, position chain.Position) error {
+	isProved, err := t.tryProof(ctx, func(ctx context.Context) error { return t.provePosition(ctx, position) })
+	if isProved || err != nil {
+		return err
+	}
+	return t.ProveRestorable(ctx, position)
+}
+
+// ProveRecords reports whether the store alone has the published transactions after txid after, up to last.
+// If it does not, the caller needs CoverLog.
+func (t *Tenant) ProveRecords(ctx context.Context, after chain.Txid, last chain.Position) (isProved bool, _ error) {
+	return t.tryProof(ctx, func(ctx context.Context) error {
 		reader, err := restore.Open(ctx, t.resources.Store, t.resources.ID)
 		if err != nil {
 			return err
 		}
-		bypassed, err := release.ProvePosition(ctx, reader, position, options)
-		if len(bypassed) > 0 {
-			t.ReportRestoreDamage(nil, bypassed...)
+		stored, err := verify.ReadToEnd(reader.ReadRecords(ctx, after, last.Txid))
+		if err == nil && stored != last {
+			err = failure.Errorf(failure.NotBackedUp, "the store has %+v, expected %+v", stored, last)
 		}
 		return err
 	})
+}
+
+// tryProof returns false, and starts no repair, if prove meets damage or the backup is known to have some.
+func (t *Tenant) tryProof(ctx context.Context, prove func(context.Context) error) (isProved bool, _ error) {
+	if !t.Status().Protected {
+		return false, nil
+	}
+	err := t.runExplicit(ctx, nil, func(ctx context.Context) error {
+		err := prove(ctx)
+		if isProved = err == nil; failure.IsDamage(err) || failure.CodeOf(err) == failure.NotBackedUp {
+			return nil // A lost pack at the end of the stream looks unpublished.
+		}
+		return err
+	})
+	return isProved, err
 }
 
 func (t *Tenant) proveOrRepair(ctx context.Context, txid chain.Txid, prove func(context.Context) error) error {

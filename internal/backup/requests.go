@@ -71,7 +71,10 @@ func (t *Tenant) CompactTail(ctx context.Context) error {
 // transaction, which an in-place restore then replaces. Its snapshot follows in the background.
 func (t *Tenant) StartRestoreGeneration(ctx context.Context, stopWriters func() error) error {
 	return t.runExplicit(ctx, nil, func(ctx context.Context) error {
-		return t.snapshotter.CommitRestoreGeneration(ctx, stopWriters)
+		return t.snapshotter.CommitRestoreGeneration(ctx, func() error {
+			defer t.tasks.Go(t.committer.PrepareSwap) // That read overlaps the checkpoint and the publication.
+			return stopWriters()
+		})
 	})
 }
 

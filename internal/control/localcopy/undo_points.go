@@ -10,7 +10,7 @@ import (
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 )
 
-// keepUndoPoints advances a standby through the undo points up to head whose snapshots are pending, and keeps each
+// keepUndoPoints advances a standby through the undo points up to head that have no snapshot, and keeps each
 // in a view as the owner does. Otherwise an in-place restore would leave its undo point on the owner's disk alone.
 func keepUndoPoints(
 	ctx context.Context, records replay, pages *pagestore.Store, current *manifest.Manifest, head chain.Position,
@@ -21,7 +21,7 @@ func keepUndoPoints(
 	for _, generation := range current.Generations {
 		isAhead := pages.Position().Txid <= generation.Base.Txid && generation.Base.Txid <= head.Txid
 		hasView := slices.Contains(pages.SnapshotViewNames(), generation.ID)
-		if !generation.StartsAtUndoPoint() || !generation.IsPending() || !isAhead || hasView {
+		if !generation.StartsAtUndoPoint() || generation.Snapshot != nil || !isAhead || hasView {
 			continue
 		}
 		if err := records.advancePages(ctx, pages, generation.Base); err != nil {

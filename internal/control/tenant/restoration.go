@@ -1,6 +1,7 @@
 package tenant
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/control/action"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/control/transfer"
@@ -58,9 +60,9 @@ type targetResolver func(context.Context) (*restore.Reader, chain.Position, erro
 func (t *Tenant) restoreFrom(
 	ctx context.Context, resolve targetResolver,
 ) (restored chain.Position, undoTxid chain.Txid, err error) {
-	task := &restoration{Detachment: t.newDetachment(), tenant: t, target: restoreTarget{tenant: t}, isUndeletion: t.Deleted()}
+	isUndeletion, target := t.Deleted(), restoreTarget{tenant: t}
 	// A running task refuses deletions and moves, so the wait for an unpublished point precedes it.
-	if task.target.reader, task.target.position, err = resolve(ctx); err != nil {
+	if target.reader, target.position, err = resolve(ctx); err != nil {
 		return restored, 0, err
 	}
 	if err := t.checkLifetime(ctx); err != nil {
@@ -70,11 +72,25 @@ func (t *Tenant) restoreFrom(
 		return restored, 0, failure.Errorf(failure.Conflict, "tenant %q: %w", t.name, action.RefusalError(lifecycle.TaskRunning))
 	}
 	defer t.restores.endRestore()
-	names := nameBinder{executor: t.executor}
-	if task.isUndeletion {
+	if isUndeletion {
 		defer t.startNameMarkerUpdate()
 	}
+	undoTxid, err = t.runRestoration(ctx, target, isUndeletion, !isUndeletion)
+	if errors.Is(err, errStandbyFailed) {
+		undoTxid, err = t.runRestoration(ctx, target, isUndeletion, false)
+	}
+	return target.position, undoTxid, err
+}
+
+func (t *Tenant) runRestoration(
+	ctx context.Context, target restoreTarget, isUndeletion, mayUseStandby bool,
+) (undoTxid chain.Txid, err error) {
+	task := &restoration{
+		Detachment: t.newDetachment(), tenant: t, target: target, isUndeletion: isUndeletion,
+		proof: undoProof{tenant: t, usesStandby: mayUseStandby},
+	}
 	defer task.close()
+	names := nameBinder{executor: t.executor}
 	err = t.runTask(ctx, lifecycle.RestoreRequested, action.Handlers{
 		lifecycle.ReadTarget:      action.ReportOutcome(task.readTarget),
 		lifecycle.Detach:          action.ReportOutcome(task.Detach),
@@ -88,7 +104,7 @@ func (t *Tenant) restoreFrom(
 		lifecycle.RecordName:        action.ReportOutcome(names.recordName),
 		lifecycle.MarkDeleted:       action.ReportOutcome(names.markDeleted),
 	})
-	return task.target.position, task.undoTxid, err
+	return task.undoTxid, err
 }
 
 // restoration is an in-place restore.
@@ -99,8 +115,7 @@ type restoration struct {
 	// isUndeletion is set if the tenant was deleted when the request arrived.
 	isUndeletion bool
 
-	// provedTxid is a recent txid that has restored from the store during the task.
-	provedTxid chain.Txid
+	proof undoProof
 	// While replacement is not nil, it keeps the database open.
 	replacement *pagestore.Replacement
 	undoTxid    chain.Txid
@@ -125,26 +140,30 @@ func (r *restoration) readTarget(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// A failed proof does not cancel the read, whose error says more about the request.
+	waitForTarget := parallel.Start(func() (*pagestore.Replacement, error) { return r.target.prepareReplacement(ctx, pages) })
 	group, groupCtx := errgroup.WithContext(ctx)
-	// The generation needs a checkpoint. This leaves little of it for the write lock.
-	group.Go(func() error { return pages.Checkpoint(groupCtx) })
 	group.Go(func() (err error) {
-		if r.replacement, err = r.target.prepareReplacement(groupCtx, pages); err != nil {
-			t.database.releasePages()
-		}
+		r.replacement, err = waitForTarget()
 		return err
 	})
-	if err := group.Wait(); err != nil {
-		return err
+	// The generation needs a checkpoint. This leaves little of it for the write lock.
+	group.Go(func() error { return pages.Checkpoint(groupCtx) })
+	group.Go(func() error {
+		return r.proof.proveRecentState(groupCtx, pages, func() ([]uint32, error) {
+			replacement, err := waitForTarget()
+			if err != nil {
+				return nil, err
+			}
+			return replacement.ListReplacedPages(), nil
+		})
+	})
+	err = group.Wait()
+	if _, targetErr := waitForTarget(); targetErr != nil {
+		t.database.releasePages()
+		return targetErr
 	}
-	return r.proveRecentState(ctx, pages)
-}
-
-func (r *restoration) publishThrough(ctx context.Context, txid chain.Txid) error {
-	if head, _ := r.tenant.getBackup().StoredHead(); head.Txid >= txid {
-		return nil
-	}
-	return r.tenant.publishTail(ctx)
+	return err
 }
 
 func (r *restoration) beginUndeletion(context.Context) (lifecycle.Event, error) {
@@ -171,8 +190,7 @@ func (r *restoration) rebindName(_ context.Context, store objectstore.Store, nam
 }
 
 // preserveState takes the write lock, and completes the proof of the state that the restore replaces.
-// It starts a generation there, whose view also outlasts damage that follows the proof. A tenant that cannot
-// upload a snapshot, as a shared fork or for lack of hydration space, gets none: its views would fill the disk.
+// Meanwhile it starts a generation there, whose view also outlasts damage that follows the proof.
 func (r *restoration) preserveState(ctx context.Context) (err error) {
 	defer func() {
 		if err != nil {
@@ -184,34 +202,46 @@ func (r *restoration) preserveState(ctx context.Context) (err error) {
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	errTimeout := failure.Errorf(failure.Unavailable,
-		"tenant %q is unchanged, because its undo point was not recorded within %s", r.tenant.name, generationTimeout)
-	var undo chain.Position
-	stopWriters := sync.OnceValue(func() (err error) {
-		if err = r.acquireWriteLock(ctx); err != nil {
+	var proving errgroup.Group
+	var isProved bool
+	stopWriters := sync.OnceValue(func() error {
+		if err := r.acquireWriteLock(ctx); err != nil {
 			return err
 		}
-		if undo, err = r.replacement.Begin(ctx); err != nil {
+		undo, err := r.replacement.Begin(ctx)
+		if err != nil {
 			return err
 		}
 		r.undoTxid = undo.Txid
-		timer := time.AfterFunc(generationTimeout, func() { cancel(errTimeout) })
+		timer := time.AfterFunc(generationTimeout, func() {
+			cancel(failure.Errorf(failure.Unavailable,
+				"tenant %q is unchanged, because its undo point was not recorded within %s", r.tenant.name, generationTimeout))
+		})
 		context.AfterFunc(ctx, func() { timer.Stop() })
-		return r.publishThrough(ctx, undo.Txid)
+		proving.Go(func() (err error) {
+			if isProved, err = r.proof.proveLaterCommits(ctx, undo); err != nil {
+				cancel(err)
+			}
+			return err
+		})
+		return nil
 	})
 	tenantBackup := r.tenant.getBackup()
-	if tenantBackup.Manifest().IsShared() || r.tenant.executor.hydration.lacksDiskSpace() {
-		err = stopWriters()
-	} else {
+	if r.proof.usesStandby || r.tenant.startsUndoGeneration() {
 		err = tenantBackup.StartRestoreGeneration(ctx, stopWriters)
+	} else {
+		err = stopWriters()
 	}
-	if err == nil {
-		err = r.proveLaterCommits(ctx, undo.Txid)
+	if err != nil {
+		cancel(err)
 	}
-	if err != nil && errors.Is(context.Cause(ctx), errTimeout) {
-		return errTimeout
+	if err = cmp.Or(err, proving.Wait()); err == nil && !isProved {
+		err = tenantBackup.CoverLog(ctx, r.undoTxid)
 	}
-	return err
+	if err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	return r.proof.checkNotLost(r.undoTxid)
 }
 
 func (t *Tenant) getRestoreLockTimeout() time.Duration {

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
+	"time"
 
 	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/chain"
@@ -13,83 +15,150 @@ import (
 	"bilberry.dev/bilberry/internal/store/blockcache"
 )
 
-// The database may be the last intact copy of the state that an in-place restore replaces. So that state is
-// read from the store first: a recent one while writers go on, and the commits since then under the write lock.
+const (
+	// proofCacheBytes is the capacity of the private block cache of proveSharedFork.
+	proofCacheBytes = 256 << 20
+	// standbyCatchUpTimeout and standbyHoldTimeout bound the calls to a standby before and under the write lock.
+	standbyCatchUpTimeout, standbyHoldTimeout = 5 * time.Second, time.Second
+)
 
-// proofCacheBytes is the capacity of the private block cache of proveSharedFork.
-const proofCacheBytes = 256 << 20
+var (
+	errPageDiffers   = errors.New("a page differs from the backup")
+	errStandbyFailed = errors.New("its standby did not confirm the undo point")
+)
 
-var errPageDiffers = errors.New("a page differs from the backup")
+// undoProof finds a second copy of the state that an in-place restore replaces, since the database may be the last
+// intact one. That copy is the standby's or the store's. It covers a recent state while writers go on, and the
+// commits since then under the write lock.
+type undoProof struct {
+	tenant *Tenant
+	// usesStandby is cleared if the standby fails.
+	usesStandby bool
+	// provedTxid is the recent state.
+	provedTxid chain.Txid
+}
 
-// proveRecentState sets r.provedTxid. It repairs a damaged backup from the database.
-func (r *restoration) proveRecentState(ctx context.Context, pages *pagestore.Store) error {
-	if r.tenant.getBackup().Manifest().IsShared() {
-		err := r.proveSharedFork(ctx, pages)
-		if !failure.IsDamage(err) && !errors.Is(err, restore.ErrNeedsFullRestore) && !errors.Is(err, errPageDiffers) {
+// startsUndoGeneration is false for a tenant that cannot upload a snapshot: its views would fill the disk.
+func (t *Tenant) startsUndoGeneration() bool {
+	return !t.getBackup().Manifest().IsShared() && !t.executor.hydration.lacksDiskSpace()
+}
+
+// proveRecentState repairs a damaged backup from the database. listReplacedPages waits for the restore's target.
+func (p *undoProof) proveRecentState(ctx context.Context, pages *pagestore.Store, listReplacedPages func() ([]uint32, error)) error {
+	t := p.tenant
+	// A standby keeps an undo point only for its generation.
+	p.usesStandby = p.usesStandby && t.getBackup().Manifest().Standby != "" && t.startsUndoGeneration() && t.getBackup().Status().Protected
+	if p.usesStandby {
+		position := pages.Position()
+		if err := p.publishThrough(ctx, position.Txid); err != nil {
+			return err
+		}
+		if p.usesStandby = p.holdOnStandby(ctx, position, standbyCatchUpTimeout); p.usesStandby {
+			return nil
+		}
+	}
+	if t.getBackup().Manifest().IsShared() {
+		err := p.proveSharedFork(ctx, pages, listReplacedPages)
+		if failure.IsDamage(err) || failure.CodeOf(err) == failure.NotBackedUp || errors.Is(err, restore.ErrNeedsFullRestore) {
+			// Segments from the log replace a damaged pack, without the snapshot that ends the sharing.
+			if err = t.getBackup().CoverLog(ctx, p.provedTxid); err == nil {
+				err = p.proveSharedFork(ctx, pages, listReplacedPages)
+			}
+		}
+		if !failure.IsDamage(err) && failure.CodeOf(err) != failure.NotBackedUp &&
+			!errors.Is(err, restore.ErrNeedsFullRestore) && !errors.Is(err, errPageDiffers) {
 			return err
 		}
 	}
-	err := r.provePosition(ctx, pages.Position())
-	if latest := pages.Position(); failure.IsDamage(err) && latest.Txid > r.provedTxid {
+	err := p.provePosition(ctx, pages.Position())
+	if latest := pages.Position(); failure.IsDamage(err) && latest.Txid > p.provedTxid {
 		// A repair starts at the latest commit, so it leaves an earlier position lost.
-		return r.provePosition(ctx, latest)
+		return p.provePosition(ctx, latest)
 	}
 	return err
 }
 
-func (r *restoration) provePosition(ctx context.Context, position chain.Position) error {
-	r.provedTxid = position.Txid
-	if err := r.publishThrough(ctx, position.Txid); err != nil {
+func (p *undoProof) holdOnStandby(ctx context.Context, position chain.Position, timeout time.Duration) (isHeld bool) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	err := p.tenant.host.transfers.HoldOnStandby(ctx, transferSource{p.tenant}, position)
+	if err != nil {
+		slog.Info("an in-place restore cannot use the standby", "tenant", p.tenant.name, "error", err)
+	}
+	return err == nil
+}
+
+func (p *undoProof) provePosition(ctx context.Context, position chain.Position) error {
+	p.provedTxid = position.Txid
+	if err := p.publishThrough(ctx, position.Txid); err != nil {
 		return err
 	}
-	return r.tenant.getBackup().ProveRestorable(ctx, position)
+	return p.tenant.getBackup().ProveUndoPoint(ctx, position)
 }
 
 // proveSharedFork reads the pages that the fork has ever changed, and those that the restore replaces.
 // The others are its source's and stay as they are, so the fork need not read its whole database.
-func (r *restoration) proveSharedFork(ctx context.Context, pages *pagestore.Store) error {
+func (p *undoProof) proveSharedFork(ctx context.Context, pages *pagestore.Store, listReplacedPages func() ([]uint32, error)) error {
 	current := pages.BeginRead()
 	defer current.Close()
 	position := current.Position()
-	r.provedTxid = position.Txid
-	if err := r.coverLog(ctx, position.Txid); err != nil {
+	p.provedTxid = position.Txid
+	if err := p.publishThrough(ctx, position.Txid); err != nil {
 		return err
 	}
-	reader := r.tenant.getBackup().NewReader()
+	// The owner's reader knows packs that a restore may not find.
+	reader, err := restore.Open(ctx, p.tenant.host.Store, p.tenant.id)
+	if err != nil {
+		return err
+	}
 	changedPages, err := reader.ListChangedPagesAtAnyCost(ctx, reader.Manifest().OldestBase().Txid, position.Txid)
 	if err != nil {
 		return err
 	}
 	// A cached block is no evidence that its object is intact.
-	stored, err := restoreTarget{r.tenant, reader, position}.openStoredPages(ctx, blockcache.New(proofCacheBytes))
+	stored, err := restoreTarget{p.tenant, reader, position}.openStoredPages(ctx, blockcache.New(proofCacheBytes))
 	if err != nil {
 		return err
 	}
 	defer stored.Close()
-	candidates := slices.AppendSeq(r.replacement.ListReplacedPages(), changedPages)
-	return current.VisitDifferences(ctx, stored, slices.Values(candidates), func(page uint32, _ []byte) error {
+	refuseDifference := func(page uint32, _ []byte) error {
 		return fmt.Errorf("%w: page %d at txid %d", errPageDiffers, page, position.Txid)
-	})
+	}
+	if err := current.VisitDifferences(ctx, stored, changedPages, refuseDifference); err != nil {
+		return err
+	}
+	replacedPages, err := listReplacedPages()
+	if err != nil {
+		return err
+	}
+	return current.VisitDifferences(ctx, stored, slices.Values(replacedPages), refuseDifference)
 }
 
-// proveLaterCommits extends the proof from r.provedTxid to undoTxid. The caller holds the write lock.
-func (r *restoration) proveLaterCommits(ctx context.Context, undoTxid chain.Txid) error {
-	if undoTxid > r.provedTxid {
-		if err := r.coverLog(ctx, undoTxid); err != nil {
-			return err
-		}
+// proveLaterCommits publishes undo, and extends the proof to it. The caller holds the write lock.
+// If isProved is false, the caller needs backup.Tenant.CoverLog.
+func (p *undoProof) proveLaterCommits(ctx context.Context, undo chain.Position) (isProved bool, _ error) {
+	switch err := p.publishThrough(ctx, undo.Txid); {
+	case err != nil:
+		return false, err
+	case p.usesStandby && !p.holdOnStandby(ctx, undo, standbyHoldTimeout):
+		return false, failure.Errorf(failure.Unavailable, "tenant %q is unchanged, because %w", p.tenant.name, errStandbyFailed)
+	case p.usesStandby, undo.Txid == p.provedTxid:
+		return true, nil
 	}
-	if lost, isLost := r.tenant.getBackup().Manifest().FindLostRange(undoTxid); isLost {
+	return p.tenant.getBackup().ProveRecords(ctx, p.provedTxid, undo)
+}
+
+func (p *undoProof) checkNotLost(undoTxid chain.Txid) error {
+	if lost, isLost := p.tenant.getBackup().Manifest().FindLostRange(undoTxid); isLost {
 		return failure.Errorf(failure.Unavailable, "tenant %q is unchanged, because its undo point, txid %d, awaits the repair of %s",
-			r.tenant.name, undoTxid, lost.Key)
+			p.tenant.name, undoTxid, lost.Key)
 	}
 	return nil
 }
 
-// coverLog returns once segments that have just been read hold the local log through txid, so that no restore needs a pack.
-func (r *restoration) coverLog(ctx context.Context, txid chain.Txid) error {
-	if err := r.publishThrough(ctx, txid); err != nil {
-		return err
+func (p *undoProof) publishThrough(ctx context.Context, txid chain.Txid) error {
+	if head, _ := p.tenant.getBackup().StoredHead(); head.Txid >= txid {
+		return nil
 	}
-	return r.tenant.getBackup().CoverLog(ctx, txid)
+	return p.tenant.publishTail(ctx)
 }

@@ -2,11 +2,13 @@ package transfer
 
 import (
 	"context"
+	"fmt"
 
 	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/action"
+	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/control/localcopy"
 	"bilberry.dev/bilberry/internal/control/peer"
@@ -26,6 +28,8 @@ type followRequest struct {
 	// IsIdle states that the standby has already reached Head.
 	IsIdle    bool
 	SizeBytes int64
+	// NeedsCheckpoint asks for CheckpointedTxid.
+	NeedsCheckpoint bool `json:",omitempty"`
 }
 
 type followResponse struct {
@@ -33,6 +37,21 @@ type followResponse struct {
 	IsAtHead bool
 	// AbsentCount is the number of pages that it has yet to hydrate.
 	AbsentCount int
+	// CheckpointedTxid, if not nil, is the state that the hydrated database file holds durably.
+	CheckpointedTxid *chain.Txid `json:",omitempty"`
+}
+
+// HoldOnStandby returns nil once the tenant's standby has a published position, or a later one, in its database file.
+func (s *Service) HoldOnStandby(ctx context.Context, tenant Tenant, position chain.Position) error {
+	current := tenant.GetBackup().Manifest()
+	response, err := cluster.Call(ctx, s.Membership, current.Standby, followMethod, followRequest{
+		Tenant: tenant.ID(), Head: position, Tail: s.Stream.Tail(tenant.ID()), NeedsCheckpoint: true,
+		SizeBytes: int64(position.PageCount) * int64(current.PageSize),
+	})
+	if held := response.CheckpointedTxid; err == nil && (held == nil || *held < position.Txid) {
+		return fmt.Errorf("the standby on node %s does not hold txid %d", current.Standby, position.Txid)
+	}
+	return err
 }
 
 // followTenant is the first step of a move that may never come. Without another, the files stay for standbyPeriod,
@@ -48,6 +67,9 @@ func (s *Service) followTenant(ctx context.Context, request followRequest) (resp
 			lifecycle.CopyDatabase: action.ReportOutcome(func(ctx context.Context) (err error) {
 				if err = standby.checkMayFollow(executor.GetState(), request.SizeBytes); err == nil {
 					response.IsAtHead, err = standby.advanceStandby(ctx, request)
+				}
+				if err == nil && request.NeedsCheckpoint {
+					response.CheckpointedTxid, err = standby.checkpointStandby(ctx)
 				}
 				if err == nil && !response.IsAtHead {
 					if pages, openErr := standby.files.OpenStandby(); openErr == nil {
@@ -121,4 +143,14 @@ func (t *Target) advanceStandby(ctx context.Context, request followRequest) (isA
 	reader := restore.NewReader(t.service.Store, stored.Manifest, &request.Tail)
 	_, err = local.Advance(ctx, request.Head, localcopy.NewRole(reader))
 	return local.IsHydrated(), err
+}
+
+// checkpointStandby returns nil for files that lack pages.
+func (t *Target) checkpointStandby(ctx context.Context) (*chain.Txid, error) {
+	pages, err := t.files.OpenStandby()
+	if err != nil || !pages.IsHydrated() {
+		return nil, err
+	}
+	err = pages.Checkpoint(ctx)
+	return new(pages.CheckpointedTxid()), err
 }
