@@ -23,7 +23,7 @@ Through step 3, every node and the store receive the same bytes at the same time
 
 Binding a transaction to one TCP connection would tell these two apart, but a proxy that answers the `ROLLBACK` with 502 and keeps its own connection gives the same pair. It would also refuse every client behind a balancer.
 
-`TestWriteSurvivesARollbackThatReachesNoNode` in `internal/server/api` runs such a pair.
+`TestWriteSurvivesARollbackThatReachesNoNode` in `internal/server/sqlapi` runs such a pair.
 
 ## Variants
 

@@ -8,4 +8,4 @@
 
 **Fix:** [The one rule](../one-rule-for-transactions.md): the transaction is aborted, and `COMMIT` fails.
 
-**Test:** `TestCommitFailsAfterARollbackToThatNoNodeRead` in `internal/server/api`, and `TestFirstRequestAfterARefusalCannotCommit` in `internal/server/hrana`.
+**Test:** `TestCommitFailsAfterARollbackToThatNoNodeRead` in `internal/server/sqlapi`, and `TestFirstRequestAfterARefusalCannotCommit` in `internal/server/hrana`.

@@ -8,4 +8,4 @@
 
 **Fix:** `serveLocally` confirms ownership before any such refusal of any admin call. Confirming before every call was rejected: it would add a wait for the replicas to calls that succeed without it.
 
-**Test:** `TestFencedOwnerRefusesNothingFromItsOutdatedTenant` in `internal/server/api`.
+**Test:** `TestFencedOwnerRefusesNothingFromItsOutdatedTenant` in `internal/server/gateway`.

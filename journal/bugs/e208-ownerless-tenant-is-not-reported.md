@@ -12,4 +12,4 @@ The retries of a claim back off to a minute, so a node would report a tenant lon
 
 Cost: while such tenants exist, one sequential pass over their manifests every 2 s.
 
-**Test:** `TestTenantWithoutAnOwnerIsReportedUntilItIsClaimed` in `test/cluster`, and `TestFleetCountsEachWaitingTenantOnceAsUnprotected` in `internal/server/api`.
+**Test:** `TestTenantWithoutAnOwnerIsReportedUntilItIsClaimed` in `test/cluster`, and `TestFleetCountsEachWaitingTenantOnceAsUnprotected` in `internal/server/admin`.

@@ -10,4 +10,4 @@
 
 Cost: one call to the owner for each poll by a token. A finished operation gives `unavailable` while that owner is unreachable. Progress alone is shown if the owner does not answer in a second, because a restore pauses its own tenant.
 
-**Test:** `TestOperationIsHiddenFromATokenThatTheCurrentOwnerRefuses` in `internal/server/api`.
+**Test:** `TestOperationIsHiddenFromATokenThatTheCurrentOwnerRefuses` in `internal/server/operation`.

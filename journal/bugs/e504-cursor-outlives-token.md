@@ -10,4 +10,4 @@
 
 Cost: a call to the owner for each round of fetches, and one every 30 s for each socket's token. A fetch fails while no owner is reachable, with `outcome_unknown` if its batch has a write. A client must replace an expired token within 30 s to keep its socket.
 
-**Test:** `TestEachFetchOfACursorIsAuthorized` in `internal/server/api`; `TestUnfetchedCursorReleasesItsMemory` and `TestSocketWithARefusedTokenIsClosed` in `internal/server/hrana`.
+**Test:** `TestEachFetchOfACursorIsAuthorized` in `internal/server/sqlapi`; `TestUnfetchedCursorReleasesItsMemory` and `TestSocketWithARefusedTokenIsClosed` in `internal/server/hrana`.

@@ -8,4 +8,4 @@
 
 **Fix:** Read-only tokens have their own scope ([e514](e514-token-locks-out-administrator.md)), and cannot take the last eighth of `max_requests`. Cost: a tenant can run twice as many requests.
 
-**Test:** `TestReadOnlyTokenTakesNoSlotOfAWrite` in `internal/server/api`.
+**Test:** `TestReadOnlyTokenTakesNoSlotOfAWrite` in `internal/server/gateway`.

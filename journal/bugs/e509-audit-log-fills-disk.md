@@ -8,4 +8,4 @@
 
 **Fix:** The parsed lifetime is recorded. The tokens of one share may repeat an audited action 5 times a second on a node, after a burst of 10,000. The same load now writes 2 MiB for 6,000 requests. The log still grows at that rate, so the operator still rotates it.
 
-**Test:** `TestRefusedForksWriteLittleToTheAuditLog` in `internal/server/api`.
+**Test:** `TestRefusedForksWriteLittleToTheAuditLog` in `internal/server/gateway`.

@@ -8,4 +8,4 @@
 
 **Fix:** An upload that lasts 250 ms has its token checked as in [e503](e503-revoked-token-polls.md), and again every 2 s. A refusal ends it. From then on that token is checked before it gets a slot. The refusal itself is not cached, because an undeletion ends it.
 
-**Test:** `TestRevokedTokenHoldsNoRequestSlot` and `TestRefusedTokenWorksAgainAfterAnUndeletion` in `internal/server/api`.
+**Test:** `TestRevokedTokenHoldsNoRequestSlot` and `TestRefusedTokenWorksAgainAfterAnUndeletion` in `internal/server/gateway`.

@@ -8,4 +8,4 @@
 
 **Fix:** Read-only tokens have their own bucket. Cost: a tenant can reach twice the rate.
 
-**Test:** `TestReadOnlyTokenUsesNoRateOfAWrite` in `internal/server/api`.
+**Test:** `TestReadOnlyTokenUsesNoRateOfAWrite` in `internal/server/gateway`.

@@ -10,4 +10,4 @@
 
 Cost: SQL with the admin token has a share beside that of the tenant's tokens.
 
-**Test:** `TestOwnerTokensCannotLockTheAdministratorOut` and `TestOneTokenEvictsOnlyItsOwnOperations` in `internal/server/api`.
+**Test:** `TestOwnerTokensCannotLockTheAdministratorOut` and `TestOneTokenEvictsOnlyItsOwnOperations` in `internal/server/gateway` and `internal/server/operation`.

@@ -8,4 +8,4 @@
 
 **Fix:** That of [e503](e503-revoked-token-polls.md).
 
-**Test:** `TestOperationIsHiddenFromATokenThatTheCurrentOwnerRefuses` in `internal/server/api`.
+**Test:** `TestOperationIsHiddenFromATokenThatTheCurrentOwnerRefuses` in `internal/server/operation`.

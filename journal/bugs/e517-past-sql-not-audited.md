@@ -8,4 +8,4 @@
 
 **Fix:** Each request that has a session is audited, and each authorization of a fetch. One record still covers a token and a point for 10 minutes.
 
-**Test:** `TestPastSQLOnAnOpenStreamIsAuditedForEachToken` in `internal/server/api`.
+**Test:** `TestPastSQLOnAnOpenStreamIsAuditedForEachToken` in `internal/server/sqlapi`.

@@ -8,4 +8,4 @@
 
 **Fix:** A token also has the share's id, in a claim that an earlier release ignores. A fork's token from an earlier release has none, so those tokens form a scope of their own beside their source's.
 
-**Test:** `TestForkCountsAgainstItsSourceAndNotAgainstALaterTenantOfThatName` in `internal/server/api`.
+**Test:** `TestForkCountsAgainstItsSourceAndNotAgainstALaterTenantOfThatName` in `internal/server/gateway`.

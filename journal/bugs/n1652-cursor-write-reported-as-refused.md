@@ -8,4 +8,4 @@
 
 **Fix:** Every failed fetch of a batch with a write gives `outcome_unknown`. Cost: the refusal of the token shows only in the message.
 
-**Test:** `TestRefusedFetchOfACommittedCursorHasAnUnknownOutcome` in `internal/server/api`.
+**Test:** `TestRefusedFetchOfACommittedCursorHasAnUnknownOutcome` in `internal/server/sqlapi`.

@@ -12,4 +12,4 @@ Rejected: counting `progress.RecordStep`. The bytes of a failing upload are step
 
 Cost: a slow client, or a statement with a long timeout, delays a stop for as long as it advances. So a second signal restores the fixed 5 minutes; it does not shorten them, because a wrapper may pass on a signal that the node has also received. The systemd unit waits an hour. A forwarded request has one more header. Waiting is no progress, also for a lock or for another call's verification, and a node of an earlier release reports none for a forwarded call.
 
-**Test:** `running_calls_test.go` and `call_progress_test.go` in `internal/server/api`, and `TestRunningStatementRecordsWork` in `internal/sqlite/engine`.
+**Test:** `running_calls_test.go` and `call_progress_test.go` in `internal/server/gateway`, and `TestRunningStatementRecordsWork` in `internal/sqlite/engine`.

@@ -8,4 +8,4 @@
 
 **Fix:** A placed fork counts as a transfer. A stopping node refuses new ones, and the caller tries another node. Cost: such a fork can delay a stop by 5 minutes.
 
-**Test:** `TestStoppingNodeFinishesAPlacedForkAndRefusesTheNext` in `internal/server/api`.
+**Test:** `TestStoppingNodeFinishesAPlacedForkAndRefusesTheNext` in `internal/server/admin`.

@@ -8,4 +8,4 @@
 
 **Fix:** The SQL routes check every pair, after decoding it. A second tester showed that the first version missed `?txid%3D2`. The console passes a malformed query on unchanged, and the API refuses it. No cost.
 
-**Test:** `TestSQLRouteRefusesAMalformedPointParameter` in `internal/server/api`; `TestDownloadPassesAMalformedPointOnForRefusal` in `internal/server/console`.
+**Test:** `TestSQLRouteRefusesAMalformedPointParameter` in `internal/server/gateway`; `TestDownloadPassesAMalformedPointOnForRefusal` in `internal/server/console`.

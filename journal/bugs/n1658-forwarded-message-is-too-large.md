@@ -8,4 +8,4 @@
 
 **Fix:** The limit of a forwarded message includes the most that forwarding adds. No cost.
 
-**Test:** `TestMessageWithinTheLimitRunsThroughEveryNode` in `internal/server/api`.
+**Test:** `TestMessageWithinTheLimitRunsThroughEveryNode` in `internal/server/sqlapi`.

@@ -14,6 +14,6 @@ The cost: one serial PUT and one small permanent object for each such call. Duri
 
 **Still open:** An owner of an earlier release neither writes nor reads the object, and this release cannot change that. `TestAttemptOnAnOwnerOfAnEarlierReleaseStartsOneOperation` is expected to fail.
 
-**Test:** `internal/server/api/repeated_operation_test.go`; `TestRestoreHasAnAttemptIDAndAnUnknownOutcomeAfterAGatewayError` in `test/console`.
+**Test:** `internal/server/operation/attempt_test.go`; `TestRestoreHasAnAttemptIDAndAnUnknownOutcomeAfterAGatewayError` in `test/console`.
 
 **Closed** with the [upgrade floor](../upgrade-floor.md). Every release that runs beside this one writes and reads the object. The expected failure is deleted. Test: `format_floor_test.go`.

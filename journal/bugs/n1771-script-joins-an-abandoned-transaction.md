@@ -8,4 +8,4 @@
 
 **Fix:** An unread request has a mark of its own, after which a conditional `ROLLBACK` is no such proof. Cost: such a script is refused, as a single statement already was.
 
-**Test:** `TestScriptWithAConditionalRollbackDoesNotJoinAnAbandonedTransaction` in `internal/server/api`.
+**Test:** `TestScriptWithAConditionalRollbackDoesNotJoinAnAbandonedTransaction` in `internal/server/sqlapi`.

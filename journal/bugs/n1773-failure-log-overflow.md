@@ -8,4 +8,4 @@
 
 **Fix:** An evicted failure counts only against the tenant and access level of its token, expired or not. Cost: during such an overflow, a stream is not protected from an end that it sent with an invalid signature, or whose header broke off on a connection that another tenant used last.
 
-**Test:** `TestOverflowOfTheFailureLogStopsOnlyTheTransactionsOfItsSender` in `internal/server/api`. `TestWriteSurvivesARollbackWithAnInvalidTokenDuringAnOverflow` shows the case that is still open, as part of n206.
+**Test:** `TestOverflowOfTheFailureLogStopsOnlyTheTransactionsOfItsSender` in `internal/server/sqlapi`. `TestWriteSurvivesARollbackWithAnInvalidTokenDuringAnOverflow` shows the case that is still open, as part of n206.

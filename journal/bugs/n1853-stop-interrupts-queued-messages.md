@@ -8,4 +8,4 @@
 
 **Fix:** A message counts as running from when it is queued. Cost: such messages can delay a stop by up to 5 minutes.
 
-**Test:** `TestStopWaitsForTheQueuedMessagesOfASocket` in `internal/server/api`.
+**Test:** `TestStopWaitsForTheQueuedMessagesOfASocket` in `internal/server/sqlapi`.

@@ -8,4 +8,4 @@
 
 **Fix:** A token with a valid signature uses a budget of its tenant and access level. That alone still failed once on an overloaded machine, probably because the refusal waited only 250 ms. It now also waits for the report if the token names that tenant. Cost: a node can send more reports, and such a refusal can take 3 s. Beyond that budget, [n206](n206-refused-http-rollback.md) still applies.
 
-**Test:** `TestRequestsWithoutAValidTokenDoNotSuppressTheReportOfAnotherSender` and `TestRefusalOfAnExpiredTokenFollowsItsSlowReport` in `internal/server/api`.
+**Test:** `TestRequestsWithoutAValidTokenDoNotSuppressTheReportOfAnotherSender` and `TestRefusalOfAnExpiredTokenFollowsItsSlowReport` in `internal/server/sqlapi`.

@@ -8,4 +8,4 @@
 
 **Fix:** The signed baton of [n206](n206-refused-http-rollback.md), added at the same time, makes the refusal wait for its report whatever the token is. The tester's script fails before that change and passes after it.
 
-**Test:** `TestRefusalOfAnExpiredOwnerTokenOnAForkFollowsItsSlowReport` in `internal/server/api`.
+**Test:** `TestRefusalOfAnExpiredOwnerTokenOnAForkFollowsItsSlowReport` in `internal/server/sqlapi`.

@@ -49,4 +49,4 @@ Cost: an HMAC for each response inside a transaction, and 22 more characters in 
 
 One part of the third row is a choice rather than a necessity: a body above `max_request_bytes` is not read to its end for a marked baton.
 
-**Test:** `failed_requests_test.go`, `refused_end_test.go` and `unread_end_test.go` in `internal/server/api`, `refused_body_test.go` and `baton_signature_test.go` in `internal/server/hrana`, and `lost_end_test.go` in `test/clients`, with the Rust, Go and JavaScript drivers. `TestWriteSurvivesARollbackThatReachesNoNode` is expected to fail, and shows both runs.
+**Test:** `failed_requests_test.go`, `refused_end_test.go` and `unread_end_test.go` in `internal/server/sqlapi`, `refused_body_test.go` and `baton_signature_test.go` in `internal/server/hrana`, and `lost_end_test.go` in `test/clients`, with the Rust, Go and JavaScript drivers. `TestWriteSurvivesARollbackThatReachesNoNode` is expected to fail, and shows both runs.

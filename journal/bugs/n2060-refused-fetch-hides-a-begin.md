@@ -8,4 +8,4 @@
 
 **Fix:** The failed fetch of a batch with `BEGIN` or `SAVEPOINT` gives `outcome_unknown`, so the client knows that a transaction may be open. Cost: such a fetch no longer has the code of its cause.
 
-**Test:** `TestRefusedFetchOfACursorThatBeganATransactionHasAnUnknownOutcome` in `internal/server/api`.
+**Test:** `TestRefusedFetchOfACursorThatBeganATransactionHasAnUnknownOutcome` in `internal/server/sqlapi`.

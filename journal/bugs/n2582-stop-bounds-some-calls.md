@@ -8,4 +8,4 @@
 
 **Fix:** [One `shutdown_timeout`](../shutdown-timeout.md) bounds every call, and O8 says so.
 
-**Test:** `TestShutdownTimeoutBoundsEveryCall` and `TestStopWaitsForAnAdminCallBeyondTheQueryTimeout` in `internal/server/api`.
+**Test:** `TestShutdownTimeoutBoundsEveryCall` and `TestStopWaitsForAnAdminCallBeyondTheQueryTimeout` in `internal/server/gateway`.

@@ -8,4 +8,4 @@
 
 **Fix:** Without an answer from the owner, the node reads the manifest, which holds every acknowledged revocation and deletion. Cost: that read, after the search for the owner has timed out. [s43](s43-poll-without-owner-and-store.md) remains.
 
-**Test:** `TestStoreAuthorizesAPollWhileTheOwnerIsDown` in `internal/server/api`.
+**Test:** `TestStoreAuthorizesAPollWhileTheOwnerIsDown` in `internal/server/operation`.

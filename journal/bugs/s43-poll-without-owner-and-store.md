@@ -8,4 +8,4 @@
 
 **Fix:** None: the refusal is correct, and is a documented limit. K17 and K20 can both hold only if a revocation waits for every node, so that one failed node would block it.
 
-**Test:** `TestPollOfATokenIsRefusedWhileTheOwnerAndTheStoreAreDown` in `internal/server/api`.
+**Test:** `TestPollOfATokenIsRefusedWhileTheOwnerAndTheStoreAreDown` in `internal/server/operation`.

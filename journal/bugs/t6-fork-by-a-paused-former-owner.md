@@ -8,4 +8,4 @@
 
 **Fix:** Only the test is new.
 
-**Test:** `TestFencedOwnerDoesNotForkForTheAdministrator` in `internal/server/api`. A scenario with a paused node passed without the fix too, and was dropped.
+**Test:** `TestFencedOwnerDoesNotForkForTheAdministrator` in `internal/server/admin`. A scenario with a paused node passed without the fix too, and was dropped.
