@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"encoding/json"
+	"slices"
 	"testing"
 	"time"
 
@@ -44,6 +45,19 @@ func TestScenariosReportTheirMetrics(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestZoneLossChecksEveryActiveTenantAfterAFrozenNodeResumes(t *testing.T) {
+	scenarios := ListScenarios()
+	scenario := scenarios[slices.IndexFunc(scenarios, func(scenario Scenario) bool { return scenario.Name == "zone-loss" })]
+	options := newSmallOptions(t, scenario)
+	options.NodeCount, options.TenantCount, options.RateScale, options.Duration = 6, 3*activeTenantInterval, 1, 10*time.Second
+	options.VerifyCount = 1
+	report, err := scenario.Run(t.Context(), options)
+	require.NoError(t, err)
+	lostCount, _ := report.Results[0].Metrics.Find("lost_tenant_count")
+	assert.Positive(t, lostCount)
+	assert.GreaterOrEqual(t, report.Results[0].Load.ExactRestoreCount, int64(6), "the latest state and an export of each")
 }
 
 func TestMismatchWithRecordVoidsRun(t *testing.T) {

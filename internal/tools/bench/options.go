@@ -41,6 +41,8 @@ type Parameters struct {
 	SizeBytes int64 `json:"size_bytes,omitempty"`
 	// IsLossSilent freezes the lost node instead of killing it, so that it refuses no connection.
 	IsLossSilent bool `json:"is_loss_silent,omitempty"`
+	// ZoneCount is the number of failure domains over which the nodes are spread. Zero sets none.
+	ZoneCount int `json:"zone_count,omitempty"`
 	// CoreCount restricts the first node or Litestream. Zero is unrestricted.
 	CoreCount      int           `json:"core_count,omitempty"`
 	OutageDuration time.Duration `json:"outage_nanoseconds,omitempty"`

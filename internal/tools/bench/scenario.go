@@ -27,7 +27,8 @@ type Scenario struct {
 	// NeedsOwnCluster is set if the scenario controls processes or injects faults.
 	NeedsOwnCluster bool
 
-	defaults Parameters
+	defaults  Parameters
+	nodeCount int
 	// hasNoLoad makes Litestream's sync interval irrelevant.
 	hasNoLoad       bool
 	runsPerWorkload bool
@@ -54,6 +55,12 @@ func ListScenarios() []Scenario {
 			runTrial: (*trial).runRestart},
 		{Name: "machine-loss", Description: "Recovery from the loss of the owner and its disk under load",
 			defaults: Parameters{SizeBytes: 1e9, WarmUp: time.Minute}, runTrial: (*trial).runMachineLoss},
+		{Name: "dense-loss", Description: "Recovery from a frozen node with 2,500 tenants, of which 5% are active",
+			NeedsOwnCluster: true, nodeCount: 9, runTrial: (*trial).runDenseLoss,
+			defaults: Parameters{TenantCount: 2500, Entry: service.EntryRandom}},
+		{Name: "zone-loss", Description: "Recovery from a frozen third of the nodes, with 5% of the tenants active",
+			NeedsOwnCluster: true, nodeCount: 12, runTrial: (*trial).runZoneLoss,
+			defaults: Parameters{TenantCount: 12_000, ZoneCount: zoneCount, Entry: service.EntryRandom}},
 		{Name: "restore", Description: "Snapshot and restore of a large database, beside the disk's write rate",
 			SupportsLitestream: true, NeedsOwnCluster: true, hasNoLoad: true, defaults: Parameters{SizeBytes: 4e9}, runTrial: (*trial).runRestore},
 		{Name: "worst-point", Description: "The slowest restore in a busy tenant's history",
@@ -78,12 +85,13 @@ func ListScenarios() []Scenario {
 func (s Scenario) GetDefaults() Options {
 	parameters := s.defaults
 	parameters.Workload, parameters.RateScale, parameters.SizeScale = workload.OLTP.Name, 1, 1
-	parameters.Transport, parameters.Entry = service.TransportHTTP, service.EntryOwner
+	parameters.Transport, parameters.Entry = service.TransportHTTP, cmp.Or(parameters.Entry, service.EntryOwner)
 	parameters.TenantCount = cmp.Or(parameters.TenantCount, 50)
 	parameters.WarmUp = cmp.Or(parameters.WarmUp, 5*time.Second)
 	parameters.Duration = cmp.Or(parameters.Duration, time.Minute)
 	return Options{
-		Parameters: parameters, Directory: os.TempDir(), NodeCount: devcluster.DefaultNodeCount, StoreProfile: emulator.ProfileS3,
+		Parameters: parameters, Directory: os.TempDir(), StoreProfile: emulator.ProfileS3,
+		NodeCount:   cmp.Or(s.nodeCount, devcluster.DefaultNodeCount),
 		VerifyCount: 64, Shard: Shard{Number: 1, Count: 1}, Phase: PhaseAll, Operations: PointOperations,
 		Patterns: ListClientPatterns(),
 	}

@@ -93,7 +93,7 @@ func (t *trial) execute(ctx context.Context, runScenario func(*trial, context.Co
 func (t *trial) startSystem(ctx context.Context) (err error) {
 	cluster := devcluster.Options{
 		Binary: t.Binary, Directory: cmp.Or(t.ClusterDirectory, t.Directory),
-		NodeCount: t.NodeCount, StoreProfile: t.StoreProfile, Settings: t.Settings,
+		NodeCount: t.NodeCount, ZoneCount: t.ZoneCount, StoreProfile: t.StoreProfile, Settings: t.Settings,
 	}
 	switch {
 	case t.litestreamPath != "":

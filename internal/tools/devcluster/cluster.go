@@ -34,6 +34,8 @@ type Options struct {
 	Directory string
 	// NodeCount is DefaultNodeCount if zero. With fewer than 3 nodes log_replicas is 0.
 	NodeCount int
+	// ZoneCount, if not zero, gives each node the failure domain of its index modulo ZoneCount. It is not saved.
+	ZoneCount int
 	// Port is the first node's; the other nodes and the emulators follow. Zero picks free ports.
 	Port int
 	// StoreProfile is emulator.ProfileS3 if empty.

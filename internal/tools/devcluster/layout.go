@@ -69,6 +69,9 @@ func (c *Cluster) prepareProcesses(options Options, saved *definition) error {
 		if err != nil {
 			return err
 		}
+		if options.ZoneCount > 0 {
+			node.environment = append(node.environment, fmt.Sprint("BILBERRY_FAILURE_DOMAIN=zone-", index%options.ZoneCount))
+		}
 		c.Nodes = append(c.Nodes, node)
 	}
 	return nil
