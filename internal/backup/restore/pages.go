@@ -61,7 +61,7 @@ func (r *Reader) newPages(at chain.Position, options PageOptions) *Pages {
 	p.stateName = r.Manifest().Tenant.String() + at.Checksum.String()
 	p.readahead = readahead{
 		pageSize: r.Manifest().PageSize, pageCount: at.PageCount,
-		limitBytes: int(min(maxReadaheadBytes, options.Cache.GetBlockCapacity()/4)) / extentBytes * extentBytes,
+		limitBytes: int(min(maxReadaheadBytes, options.Cache.GetBlockCapacity()/2)) / extentBytes * extentBytes,
 	}
 	return p
 }

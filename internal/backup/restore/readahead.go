@@ -16,7 +16,7 @@ const (
 	extentBytes = minBulkBytes
 	// maxScanGapBytes lets a table's pages be interleaved with those of its indexes.
 	maxScanGapBytes    = 256 << 10
-	maxReadaheadBytes  = 32 << 20
+	maxReadaheadBytes  = 128 << 20
 	minSiblingCount    = 16
 	readaheadPerLength = 8
 )
@@ -38,6 +38,8 @@ type readahead struct {
 type fileScan struct {
 	lastPage, prefetchedPage uint32
 	length                   int
+	// missedPage is the last page of the latest extent that was prefetched, but not in the cache.
+	missedPage uint32
 }
 
 // siblingScan is a series of reads of an interior page's children, which may lie anywhere in the file.
@@ -70,13 +72,32 @@ func (r *readahead) findExtent(number uint32) pageInterval {
 	return pageInterval{start + 1, start + min(uint32(extentBytes/r.pageSize), r.pageCount-start)}
 }
 
-func (r *readahead) followFile(number uint32) (extents []pageInterval, isScan bool) {
-	index := slices.IndexFunc(r.scans, func(scan fileScan) bool {
+// findScan returns the index of the scan that a read of the page with number continues, or -1.
+func (r *readahead) findScan(number uint32) int {
+	return slices.IndexFunc(r.scans, func(scan fileScan) bool {
 		return number > scan.lastPage && int(number-scan.lastPage)*r.pageSize <= maxScanGapBytes
 	})
+}
+
+// recordMiss precedes predictReads if the cache lacked the extent of number. A scan that
+// had prefetched it competes with others for the cache, and starts again with half its window.
+func (r *readahead) recordMiss(number uint32) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if index := r.findScan(number); index >= 0 {
+		if scan := &r.scans[index]; number <= scan.prefetchedPage && number > scan.missedPage {
+			scan.length = max(min(scan.length, r.limitBytes/r.pageSize/readaheadPerLength)/2, minScanLength)
+			scan.prefetchedPage, scan.missedPage = number, r.findExtent(number).last
+		}
+	}
+}
+
+func (r *readahead) followFile(number uint32) (extents []pageInterval, isScan bool) {
+	index := r.findScan(number)
 	scan := fileScan{lastPage: number}
 	if index >= 0 {
-		scan.prefetchedPage, scan.length = max(r.scans[index].prefetchedPage, number), r.scans[index].length+1
+		scan = r.scans[index]
+		scan.lastPage, scan.prefetchedPage, scan.length = number, max(scan.prefetchedPage, number), scan.length+1
 	}
 	// The window grows with the pages that were really read, which bounds the waste of a wrong guess.
 	window := uint32(min(maxScanGapBytes+readaheadPerLength*scan.length*r.pageSize, r.limitBytes) / r.pageSize)

@@ -6,6 +6,20 @@ import (
 	"bilberry.dev/bilberry/internal/store/blockcache"
 )
 
+// ReadCachedPage implements chain.PageCache.
+func (p *Pages) ReadCachedPage(number uint32, page []byte) bool {
+	if number == 0 || number > p.position.PageCount || len(page) != p.PageSize() {
+		return false
+	}
+	extent := p.readahead.findExtent(number)
+	pages, ok := blockcache.Find[[]byte](p.options.Cache, p.getExtentKey(extent))
+	if ok {
+		copy(page, pages[int(number-extent.first)*len(page):])
+		p.prefetchAfter(number, page)
+	}
+	return ok
+}
+
 // readAndPrefetch reads one page, and starts to load those that its reader will probably need next.
 func (p *Pages) readAndPrefetch(ctx context.Context, number uint32, page []byte) error {
 	extent := p.readahead.findExtent(number)
@@ -13,7 +27,15 @@ func (p *Pages) readAndPrefetch(ctx context.Context, number uint32, page []byte)
 		copy(page, pages[int(number-extent.first)*len(page):])
 	} else if err := p.buildPages(ctx, pageInterval{number, number}, page); err != nil {
 		return err
+	} else {
+		p.readahead.recordMiss(number)
 	}
+	p.prefetchAfter(number, page)
+	return nil
+}
+
+// prefetchAfter follows the read of the page with number.
+func (p *Pages) prefetchAfter(number uint32, page []byte) {
 	extents, siblings := p.readahead.predictReads(number, page)
 	for _, extent := range extents {
 		p.tasks.Go(func(ctx context.Context) { p.prefetchExtent(ctx, extent) })
@@ -21,7 +43,6 @@ func (p *Pages) readAndPrefetch(ctx context.Context, number uint32, page []byte)
 	if len(siblings) > 0 {
 		p.tasks.Go(func(ctx context.Context) { p.path.Load().prefetchPages(ctx, siblings) })
 	}
-	return nil
 }
 
 func (p *Pages) getExtentKey(extent pageInterval) blockcache.Key {

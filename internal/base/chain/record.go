@@ -49,3 +49,9 @@ type PageSource interface {
 	// ReadPages fills buffer, a whole number of pages, starting at the 1-based firstPage.
 	ReadPages(ctx context.Context, firstPage uint32, buffer []byte) error
 }
+
+// PageCache is a PageSource that may have read pages ahead.
+type PageCache interface {
+	// ReadCachedPage fills page, and reports whether it could without waiting.
+	ReadCachedPage(number uint32, page []byte) bool
+}

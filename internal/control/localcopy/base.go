@@ -117,6 +117,16 @@ func (b *base) ReadPages(ctx context.Context, firstPage uint32, buffer []byte) e
 	return b.ReadPages(ctx, firstPage+uint32(halfCount), buffer[halfCount*b.PageSize():])
 }
 
+// ReadCachedPage implements chain.PageCache.
+func (b *base) ReadCachedPage(number uint32, page []byte) bool {
+	if !b.backup.lock.TryAcquire(1) {
+		return false
+	}
+	cache, ok := b.backup.source.(chain.PageCache)
+	b.backup.lock.Release(1)
+	return ok && cache.ReadCachedPage(number, page)
+}
+
 func (b *base) readBackup(ctx context.Context, firstPage uint32, buffer []byte) error {
 	source, err := b.backup.obtainSource(ctx, func() (pageSource, error) {
 		if opened := b.copy.files.openedBase.Swap(nil); opened != nil {

@@ -82,3 +82,23 @@ func TestReadOfAnAbsentPageHoldsNoCPUSlotAndCanBeCancelled(t *testing.T) {
 	require.Equal(t, failure.Unavailable, failure.CodeOf(err))
 	require.True(t, hasHeldSlot)
 }
+
+// cachingBase has every page in memory, but is slow in ReadPages.
+type cachingBase struct{ *hookedBase }
+
+func (b cachingBase) ReadCachedPage(number uint32, page []byte) bool {
+	return b.PageSource.ReadPages(context.Background(), number, page) == nil
+}
+
+func TestPagesThatTheBaseHasReadAheadNeedNoWait(t *testing.T) {
+	base := createBase(t)
+	base.onRead = func(_ context.Context, page uint32) error {
+		assert.EqualValues(t, 1, page)
+		return nil
+	}
+	for _, begin := range []string{"BEGIN", "BEGIN IMMEDIATE"} {
+		session := enginetest.Open(t, enginetest.Options{Base: cachingBase{base}}).OpenSession(t)
+		executeAll(t, session, begin)
+		requireValue(t, session, "SELECT sum(length(value)) FROM items", 100_000)
+	}
+}

@@ -144,6 +144,9 @@ func (f *mainFile) ReadAt(buffer []byte, offset int64) (int, error) {
 			f.database.speculator.warmCount.Store(0)
 		}
 		defer task.Poll()
+		if f.readCachedPage(buffer, offset) {
+			return len(buffer), nil
+		}
 		return f.readAbsent(buffer, offset)
 	}
 	// One instruction, such as that of count(*), can read the whole database.
@@ -154,6 +157,20 @@ func (f *mainFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	}
 	defer f.files.watchdog.unlockHeap()
 	return f.readBytes(buffer, offset)
+}
+
+// readCachedPage reads an absent page that the base has read ahead. Page 1 needs readBytes.
+func (f *mainFile) readCachedPage(buffer []byte, offset int64) bool {
+	if offset == 0 || offset%int64(f.pageSize) != 0 || f.view == nil || f.isClosed || f.committedTxid != 0 ||
+		!f.files.watchdog.lockHeap() {
+		return false
+	}
+	defer f.files.watchdog.unlockHeap()
+	page := uint32(offset/int64(f.pageSize)) + 1
+	if f.transaction != nil {
+		return f.transaction.ReadCachedPage(page, buffer)
+	}
+	return f.view.ReadCachedPage(page, buffer)
 }
 
 // readAbsent waits for the page store's base without the heap lock, which the watchdog needs.

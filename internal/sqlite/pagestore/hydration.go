@@ -51,7 +51,7 @@ func (s *Store) HydrateWithProgress(ctx context.Context, throttle parallel.Throt
 				return err
 			}
 			defer onGrowth()
-			return s.keepIfSpace(*pages, resource.High)
+			return s.keepIfSpace(*pages, resource.High, nil)
 		})
 	})
 	if err != nil {
@@ -100,13 +100,13 @@ func (s *Store) fetchAbsentPages(ctx context.Context, run pageRun, pages *block,
 }
 
 // keepIfSpace keeps pages unless the Disk refuses them at priority. Afterwards they count in MeasureFileSize.
-func (s *Store) keepIfSpace(pages block, priority resource.Priority) error {
+func (s *Store) keepIfSpace(pages block, priority resource.Priority, pacer *writebackPacer) error {
 	space := s.options.Disk.NewReservation(s.options.Owner)
 	defer space.Release()
 	if err := space.GrowWithPriority(priority, s.computeStoredSize(int64(pages.count))); err != nil {
 		return err
 	}
-	return s.keepPages(pages)
+	return s.keepPages(pages, pacer)
 }
 
 // readAbsentPrefix reads leading pages that a view has found absent, and returns their count.
@@ -121,7 +121,7 @@ func (s *Store) readAbsentPrefix(ctx context.Context, pages block) (int, error) 
 	}
 	pages.computeHashes()
 	if !s.options.DiscardsFetchedPages {
-		_ = s.keepIfSpace(pages, resource.Normal) // Reads go on when the disk is full.
+		_ = s.keepIfSpace(pages, resource.Normal, nil) // Reads go on when the disk is full.
 	}
 	return pages.count, s.getFatalError()
 }
@@ -141,9 +141,9 @@ func (t *Transaction) fetchChangedPages(ctx context.Context) error {
 func (t *Transaction) fetchRuns(ctx context.Context, runs []pageRun) error {
 	return t.store.fetchRuns(ctx, runs, func(pages block) error {
 		if t.isReplay {
-			return t.store.keepPages(pages) // Refusing a durable transaction would only keep the database from opening.
+			return t.store.keepPages(pages, nil) // Refusing a durable transaction would only keep the database from opening.
 		}
-		return t.store.keepIfSpace(pages, choosePriority(0, t.isDeleting))
+		return t.store.keepIfSpace(pages, choosePriority(0, t.isDeleting), nil)
 	})
 }
 
@@ -151,7 +151,7 @@ func (t *Transaction) fetchRuns(ctx context.Context, runs []pageRun) error {
 func (s *Store) PrefetchPages(ctx context.Context, pages []uint32) error {
 	slices.Sort(pages)
 	runs := slices.Collect(groupRuns(slices.Values(slices.Compact(pages)), runBytes/s.pageSize))
-	return s.fetchRuns(ctx, runs, func(pages block) error { return s.keepIfSpace(pages, resource.Normal) })
+	return s.fetchRuns(ctx, runs, func(pages block) error { return s.keepIfSpace(pages, resource.Normal, nil) })
 }
 
 func (s *Store) fetchRuns(ctx context.Context, runs []pageRun, keep func(block) error) error {

@@ -95,14 +95,14 @@ func (f *pageFile) rewritePages(obsoletePages pageSet, pacer *writebackPacer, wr
 	return err
 }
 
-// fillHole writes pages that f does not hold. A large write waits for its own writeback, which bounds what
-// the node log's fsync may wait behind. A writebackPacer would make concurrent callers wait for each other.
-func (f *pageFile) fillHole(pages block) error {
-	return f.rewritePages(nil, nil, func(writeBlock func(block) error) error {
+// fillHole writes pages that f does not hold. Without a pacer, which would make concurrent callers wait for each
+// other, a large write waits for its own writeback. Both bound what the node log's fsync may wait behind.
+func (f *pageFile) fillHole(pages block, pacer *writebackPacer) error {
+	return f.rewritePages(nil, pacer, func(writeBlock func(block) error) error {
 		for start := 0; start < pages.count; start += writebackBytes / pages.pageSize {
 			part := pages.slicePages(start, min(pages.count, start+writebackBytes/pages.pageSize))
 			err := writeBlock(part)
-			if err == nil && len(part.data) >= minWritebackBytes {
+			if err == nil && pacer == nil && len(part.data) >= minWritebackBytes {
 				offset := computeDataSize(part.first-1, part.pageSize)
 				err = vfs.IgnoreUnsupported(f.data.Writeback(vfs.WaitAfter, offset, int64(len(part.data))))
 			}

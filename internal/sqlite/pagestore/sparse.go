@@ -121,7 +121,7 @@ func (s *Store) listAbsentRuns(run pageRun) (runs []pageRun) {
 }
 
 // keepPages writes those of the base's pages that are still absent. They lie in one fetch range.
-func (s *Store) keepPages(pages block) error {
+func (s *Store) keepPages(pages block, pacer *writebackPacer) error {
 	// Without the lock, a slow write could follow another goroutine's, a commit and its checkpoint.
 	lock := &s.keepLocks[s.findFetchRange(pages.first)%keepLockCount]
 	lock.Lock()
@@ -129,7 +129,7 @@ func (s *Store) keepPages(pages block) error {
 	for _, run := range s.listAbsentRuns(pages.pageRun) {
 		start := int(run.first - pages.first)
 		kept := pages.slicePages(start, start+run.count)
-		if err := s.database.fillHole(kept); err != nil {
+		if err := s.database.fillHole(kept, pacer); err != nil {
 			return s.checkKeptPages(err)
 		}
 		if err := s.markPresent(kept); err != nil {

@@ -106,6 +106,7 @@ type Store struct {
 	base      *remoteBase
 	keepLocks *[keepLockCount]contextutil.Mutex
 	isSparse  atomic.Bool
+	keepQueue keepQueue
 
 	lifetime       context.Context // cancelled by Close
 	cancelLifetime context.CancelCauseFunc

@@ -110,6 +110,16 @@ func Await[V any](ctx context.Context, c *Cache, key Key) (value V, ok bool) {
 	return value, ok
 }
 
+// Find returns the value of key if the cache has it now.
+func Find[V any](c *Cache, key Key) (value V, ok bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if found := c.findEntry(key); found != nil {
+		value, ok = found.value.(V)
+	}
+	return value, ok
+}
+
 // findEntry records a use of key's entry, if there is one. It requires c.mutex.
 func (c *Cache) findEntry(key Key) *entry {
 	found := c.entries[key]
