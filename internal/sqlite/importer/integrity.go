@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -13,6 +14,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 )
 
@@ -57,10 +59,10 @@ func isOutsideIndexes(problem string) bool { return !indexProblemPattern.MatchSt
 
 // listProblems separates damage from the constraints that stored rows violate.
 func listProblems(c *connection) (problems, violations []string, err error) {
-	problems, violations, err = runIntegrityCheck(c, maxProblemCount)
-	if err == nil && len(problems) == 0 && len(violations) > 0 {
-		// Each violating row counts towards the limit, so they may have hidden damage.
-		problems, violations, err = runIntegrityCheck(c, math.MaxInt32)
+	problems, violations, err = runFastChecks(c)
+	if err != nil || len(problems) > 0 {
+		// The whole check gives the same diagnosis, whichever indexes were proved.
+		problems, violations, err = runCheck(c, "integrity_check")
 	}
 	if err != nil || len(problems) > 0 {
 		return problems, violations, err
@@ -77,8 +79,50 @@ func listProblems(c *connection) (problems, violations []string, err error) {
 	return problems, violations, err
 }
 
-func runIntegrityCheck(c *connection, messageLimit int) (problems, violations []string, err error) {
-	statement, _, err := c.Prepare(fmt.Sprintf("PRAGMA integrity_check(%d)", messageLimit))
+// runFastChecks finds a problem if PRAGMA integrity_check would.
+func runFastChecks(c *connection) (problems, violations []string, err error) {
+	proofs, err := planIndexProofs(c)
+	if err != nil {
+		return nil, nil, err
+	}
+	ctx, cancel := context.WithCancel(c.GetInterrupt())
+	waitForProofs := parallel.Start(func() (struct{}, error) { return struct{}{}, runIndexProofs(ctx, c, proofs) })
+	defer func() {
+		cancel()
+		_, _ = waitForProofs() // They must not outlast the file.
+	}()
+	if problems, violations, err = runCheck(c, "quick_check"); err != nil || len(problems) > 0 {
+		return problems, violations, err
+	}
+	_, err = waitForProofs()
+	for _, proof := range proofs {
+		if err != nil || len(problems) > 0 {
+			break
+		}
+		if !proof.isProved() {
+			var tableViolations []string
+			problems, tableViolations, err = readMessages(c, "integrity_check("+sqlite3.Quote(proof.name)+")")
+			// The check of one table takes no limit of messages, so violations may have hidden damage.
+			if len(tableViolations) > 0 {
+				return runCheck(c, "integrity_check")
+			}
+		}
+	}
+	return problems, violations, err
+}
+
+// runCheck runs the pragma name on the whole database.
+func runCheck(c *connection, name string) (problems, violations []string, err error) {
+	problems, violations, err = readMessages(c, fmt.Sprintf("%s(%d)", name, maxProblemCount))
+	if err == nil && len(problems) == 0 && len(violations) > 0 {
+		// Each violating row counts towards the limit, so they may have hidden damage.
+		return readMessages(c, fmt.Sprintf("%s(%d)", name, math.MaxInt32))
+	}
+	return problems, violations, err
+}
+
+func readMessages(c *connection, pragma string) (problems, violations []string, err error) {
+	statement, _, err := c.Prepare("PRAGMA " + pragma)
 	if err != nil {
 		return nil, nil, err
 	}
