@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 
 	"bilberry.dev/bilberry/internal/backup/commit"
 	"bilberry.dev/bilberry/internal/backup/resources"
@@ -38,6 +39,8 @@ type RecordHealer struct {
 	Names      NameChecker
 	Index      IndexWriter
 	FormatGate *formatgate.Gate
+
+	lacksTimeRecord atomic.Bool
 }
 
 func (h *RecordHealer) healManifest(ctx context.Context, healed verify.Findings) error {

@@ -92,7 +92,7 @@ func (v *Verifier) RunAudit(ctx context.Context) error {
 // auditRecords heals the tenant's records. recordErr does not end the audit.
 func (v *Verifier) auditRecords(ctx context.Context) (recordErr, err error) {
 	healed := verify.Findings{}
-	recordErr = scrub.RunChecks(ctx, healed, v.Healer.healManifest, v.Healer.healName, v.Healer.healTimeRecord)
+	recordErr = scrub.RunChecks(ctx, healed, v.Healer.healManifest, v.Healer.healName, v.Healer.auditTimeRecord)
 	if err = v.checkOwnership(ctx); err == nil {
 		countDamage(v.Tenant, healed)
 	}
