@@ -94,6 +94,8 @@ type Options struct {
 	CompactionInterval time.Duration
 	// CompactionBytes is the size at which a tail is compacted. The default is 16 MiB.
 	CompactionBytes int64
+	// MaxLogBytes is the limit of the node's log. If it is zero, no small tail waits longer than CompactionInterval.
+	MaxLogBytes int64
 	// Workers is the number of cores for background jobs. The default is a quarter of all, from 1 to 8.
 	Workers int
 	// BytesPerSecond limits the store traffic of background jobs. The default is no limit.
@@ -103,9 +105,11 @@ type Options struct {
 }
 
 const (
-	auditsPerInterval = 24
-	intervalsPerScrub = 7
-	idlePeriodDivisor = 30
+	auditsPerInterval     = 24
+	intervalsPerScrub     = 7
+	idlePeriodDivisor     = 30
+	intervalsPerSmallTail = 8
+	deferredLogDivisor    = 32
 )
 
 func (o Options) applyDefaults() Options {
@@ -136,7 +140,12 @@ func (o Options) buildSchedule() repair.Schedule {
 func (o Options) buildCompactionSettings() compaction.Settings {
 	return compaction.Settings{
 		Interval: o.CompactionInterval, Bytes: o.CompactionBytes,
-		IdlePeriod: max(o.Retention/idlePeriodDivisor, 2*o.CompactionInterval),
+		// No audit checks a pack, so none may be needed for longer than an audit's period.
+		SmallTailPeriod: min(
+			intervalsPerSmallTail*o.CompactionInterval, o.buildSchedule().Audit*2/3, o.Retention/idlePeriodDivisor,
+		),
+		MaxDeferredLogBytes: uint64(o.MaxLogBytes / deferredLogDivisor),
+		IdlePeriod:          max(o.Retention/idlePeriodDivisor, 2*o.CompactionInterval),
 	}
 }
 

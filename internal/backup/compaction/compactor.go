@@ -24,6 +24,10 @@ type Settings struct {
 	// Interval is the mean age, and Bytes the size, at which a tail is compacted.
 	Interval time.Duration
 	Bytes    int64
+	// SmallTailPeriod is the mean time between two compactions of a tenant that commits little.
+	// MaxDeferredLogBytes is the most of the node's log that such a tail keeps.
+	SmallTailPeriod     time.Duration
+	MaxDeferredLogBytes uint64
 	// IdlePeriod is the time without commits after which all segments go to TopLevel.
 	IdlePeriod time.Duration
 }
@@ -82,7 +86,7 @@ func (c *Compactor) FindBatchTime(m *manifest.Manifest, lastRun chain.Time) chai
 	case c.Tenant.IsFutureTime(oldest):
 		oldest = lastRun
 	}
-	return oldest.Add(c.Settings.Interval*3/4 + scheduler.ComputePhase(c.Tenant.ID, c.Settings.Interval/2))
+	return max(oldest.Add(c.spreadPeriod(c.Settings.Interval)), c.findSmallTailTime(byteCount, lastRun))
 }
 
 // CompactNextBatch writes one level-1 segment, so a tenant with a backlog returns to the end of the queue.

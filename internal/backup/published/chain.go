@@ -20,6 +20,7 @@ import (
 type Stream interface {
 	Published(chain.TenantID) (head chain.Position, closed chain.Time, ok bool)
 	Uncompacted(chain.TenantID) (byteCount int64, oldest chain.Time)
+	MeasureTailExtent(chain.TenantID) stream.TailExtent
 	Tail(chain.TenantID) stream.Tail
 	WaitPublished(context.Context, chain.TenantID, chain.Txid) error
 }

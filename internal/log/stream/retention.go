@@ -1,8 +1,11 @@
 package stream
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
+	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/format/pack"
 )
 
@@ -48,4 +51,33 @@ func (w *Writer) findRetainedOffset(stored *pack.Index) uint64 {
 		return stored.ShippedOffset
 	}
 	return min(stored.ShippedOffset, w.packStarts[0].offset)
+}
+
+// TailExtent is what a tenant's uncompacted pieces keep in the store and on the log's replicas.
+type TailExtent struct {
+	PieceCount int
+	// PackCount and LogBytes cover all tenants, from the first piece on. They are unbounded if that is of an earlier
+	// epoch or has objects of its own.
+	PackCount, LogBytes uint64
+}
+
+// MeasureTailExtent does no I/O.
+func (w *Writer) MeasureTailExtent(tenant chain.TenantID) TailExtent {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	pieces := w.index.Tenants[tenant].Pieces
+	if len(pieces) == 0 {
+		return TailExtent{}
+	}
+	first := pieces[0].Pack
+	index, isFound := slices.BinarySearchFunc(w.packStarts, first.Sequence, func(start packStart, sequence uint64) int {
+		return cmp.Compare(start.sequence, sequence)
+	})
+	if first.Epoch != w.epoch || !isFound {
+		return TailExtent{PieceCount: len(pieces), PackCount: math.MaxUint64, LogBytes: math.MaxUint64}
+	}
+	return TailExtent{
+		PieceCount: len(pieces), PackCount: w.index.Mark - first.Sequence,
+		LogBytes: w.index.ScannedOffset - w.packStarts[index].offset,
+	}
 }

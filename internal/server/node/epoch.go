@@ -149,6 +149,7 @@ func (n *node) newBackupOptions(current *runningEpoch) backup.Options {
 		IndexAuditInterval: storeloss.IndexAuditInterval,
 		NeedsLossAudit:     n.rebuilder.NewAuditFilter(&current.Epoch),
 		CompactionInterval: n.config.CompactionInterval,
+		MaxLogBytes:        n.config.MaxLogBytes,
 		Workers:            n.config.BackgroundWorkers,
 		BytesPerSecond:     n.config.BackgroundBandwidth,
 		CPUShare:           n.scheduler.NewGroup(),
