@@ -53,6 +53,10 @@ func (f *benchFlags) register(flags *pflag.FlagSet, scenario bench.Scenario) {
 	} else if scenario.Name != "point-in-time" {
 		flags.StringVar(&o.Workload, "workload", o.Workload, "oltp, append, indexed, queue, large-values or search; held out: documents or counters")
 	}
+	if scenario.Name == "fleet" || scenario.Name == "dense" {
+		flags.DurationVar(&o.PollInterval, "poll-interval", o.PollInterval,
+			"time between polls of a node's positions, if above 20ms; it adds to the measured lag")
+	}
 	f.registerScenarioFlags(flags, scenario.Name)
 }
 
@@ -97,7 +101,6 @@ func (f *benchFlags) registerScenarioFlags(flags *pflag.FlagSet, scenarioName st
 		registerSize("max-size", "the largest tenant")
 		flags.Float64Var(&o.ForkRate, "fork-rate", o.ForkRate, "forks per second, over all shards")
 		flags.Float64Var(&o.CreateRate, "create-rate", o.CreateRate, "created tenants per second, over all shards")
-		flags.DurationVar(&o.PollInterval, "poll-interval", o.PollInterval, "time between polls of a node's positions, if above 20ms; it adds to the measured lag")
 		flags.StringVar(&o.Phase, "phase", o.Phase, "prepare creates the tenants, run applies the load, and all does both")
 		flags.Func("shard", "act as load generator `I/N`, with I from 1 to N", f.parseShard)
 		flags.TimeVar(&o.StartAt, "start-at", time.Time{}, []string{time.RFC3339}, "RFC 3339 time at which every shard starts its warm-up")

@@ -30,7 +30,7 @@ func newSmallOptions(t *testing.T, scenario Scenario) Options {
 func TestScenariosReportTheirMetrics(t *testing.T) {
 	metricNames := map[string]string{
 		"one-server": "dollars_per_million_commits", "fleet": "exact_restore_count", "restore": "restore_mb_per_s", "fork": "fork_to_first_write_p50_s",
-		"clients": "closed_loop_per_s", "point-in-time": "rewind_p50_s",
+		"clients": "closed_loop_per_s", "point-in-time": "rewind_p50_s", "dense": "node_max_descriptor_count",
 	}
 	for _, scenario := range ListScenarios() {
 		if name, isSelected := metricNames[scenario.Name]; isSelected {

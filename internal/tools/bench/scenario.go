@@ -72,6 +72,10 @@ func ListScenarios() []Scenario {
 			runTrial: (*trial).runPointInTime},
 		{Name: "idle", Description: "Memory, descriptors, requests and restart time with 2,500 idle tenants",
 			NeedsOwnCluster: true, defaults: Parameters{TenantCount: 2500, WarmUp: 8 * time.Minute}, runTrial: (*trial).runIdle},
+		{Name: "dense", Description: "Lag, CPU, memory, descriptors and requests with 2,500 tenants a node, 5% active",
+			NeedsOwnCluster: true, nodeCount: 4, runTrial: (*trial).runDense, defaults: Parameters{
+				TenantCount: 10_000, Entry: service.EntryRandom, WarmUp: 90 * time.Second, PollInterval: 100 * time.Millisecond,
+			}},
 		{Name: "throughput", Description: "The highest rate with lag under 2 s, and the behaviour at twice that rate",
 			defaults: Parameters{StartRate: 2000, Duration: 20 * time.Second, WarmUp: 2 * time.Second}, runTrial: (*trial).runThroughput},
 		{Name: "clients", Description: "Rate and CPU time of sequential, interactive, read-heavy and saturating clients",
