@@ -27,12 +27,14 @@ func ListRequiredCounts() []string {
 		"files_compared", "recoveries", "fault.triggered", "databases_checked",
 		"sparse.write", "sparse.read", "sparse.crash", "standby.promoted", "layer.merged",
 		"shared.held", "shared.released", "log.relocated", "claim.damaged_backup", "promotion.checked",
+		"mirror.recovered",
 	}
 	for _, kind := range []history.Kind{
 		history.Write, history.Read, history.Create, history.Import, history.Export, history.Download, history.Resolve,
 		history.Fork, history.Restore, history.Delete, history.Move, history.Snapshot, history.Compact, history.Verify,
 		history.Sync, history.Drain, history.AcceptLoss, history.RemoveNode, history.PastRead, history.Reset,
 		history.RestorePublished, history.RestoreUndo, history.RestoreTime, history.RestoreClosedTime,
+		history.RestoreMirrored,
 	} {
 		names = append(names, "call."+string(kind)+"."+string(history.Acknowledged))
 	}

@@ -8,8 +8,8 @@ import (
 	"bilberry.dev/bilberry/internal/tools/simulation/history"
 )
 
-// runRounds alternates faults under load with recovery, and ends with an audit.
-func (a actor) runRounds() {
+// runRounds alternates faults under load with recovery, and ends with an audit. That stops a cluster which has recovered.
+func (a actor) runRounds() (isStopped bool) {
 	isRecovered := a.waitUntilRecovered(false) && a.createFirstTenants()
 	for round := 1; isRecovered && round <= a.plan.roundCount; round++ {
 		a.trace.Printf("plan", "round %d", round)
@@ -32,6 +32,7 @@ func (a actor) runRounds() {
 		a.auditRecoveredCluster()
 	}
 	a.auditStore()
+	return isRecovered
 }
 
 func (a actor) createFirstTenants() bool {

@@ -117,7 +117,11 @@ func Run(ctx context.Context, seed uint64, output io.Writer) Result {
 	}
 	rounds, endRounds := context.WithCancel(ctx)
 	go r.announceStalls(rounds)
-	actor{r, random}.runRounds()
+	mirrored := r.startMirror(seed)
+	isStopped := actor{r, random}.runRounds()
+	if mirrored != nil {
+		mirrored.finishRun(isStopped)
+	}
 	endRounds()
 	if !r.cluster.Close(exitTimeout) {
 		r.recorder.reportViolation("goroutine_leak", "a killed node did not return from node.Run")

@@ -53,6 +53,8 @@ const (
 	RestoreTime Kind = "restore_time"
 	// RestoreClosedTime selects a time that a healthy or cleanly stopped cluster must have closed.
 	RestoreClosedTime Kind = "restore_closed_time"
+	// RestoreMirrored selects any point in the mirror, or in a cluster that is recovered from it.
+	RestoreMirrored Kind = "restore_mirrored"
 )
 
 // IsSQL reports whether a call of the kind runs statements, whose errors have no key.

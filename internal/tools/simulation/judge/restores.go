@@ -18,6 +18,12 @@ func (j *Judge) checkFailedRestores(t *tenant) {
 		case call.Err == nil:
 		case call.Kind.IsSQL() && strings.Contains(call.Err.Message, "disk image is malformed"):
 			j.report("wrong_content", "SQLite got a wrong page: %s", call)
+		case call.Kind == history.RestoreMirrored && call.Err.Code != failure.PointExpired:
+			// The mirror trails its source, and has no copy of what that has lost at once.
+			if failure.IsDamage(call.Err) && j.countDamages(call.End, isAnyDamage) == 0 && !j.hasAcceptedLoss(call.End) &&
+				call.Point.Txid != nil {
+				j.report("intact_point_failed", "no fault damaged the source: %s", call)
+			}
 		case call.Kind == history.Reset && (!failure.IsDamage(call.Err) || j.hasAcceptedLoss(call.End)):
 			// Its point is not one of t.
 		case call.Err.Code == failure.TimestampUncertain:
