@@ -21,3 +21,10 @@ type MirrorStatus struct {
 
 // MirrorStatusPath is where a `store mirror` process serves its MirrorStatus.
 const MirrorStatusPath = "/status"
+
+// FleetMirror is the answer of one of a node's mirror_urls. It has Status or Error.
+type FleetMirror struct {
+	URL    string        `json:"url"`
+	Status *MirrorStatus `json:"status,omitempty"`
+	Error  string        `json:"error,omitempty"`
+}

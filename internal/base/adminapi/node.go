@@ -108,6 +108,8 @@ type Fleet struct {
 	// IncompleteCount counts the tenants with a retained txid that does not restore. Incomplete has the first of their names.
 	IncompleteCount int          `json:"incomplete_count"`
 	Incomplete      List[string] `json:"incomplete"`
+	// Mirrors is empty in the summary of one node.
+	Mirrors []FleetMirror `json:"mirrors,omitempty"`
 }
 
 // ListWaitingTenants returns the sorted union of the nodes' Health.WaitingTenants.

@@ -33,6 +33,8 @@ type Config struct {
 	AllowPlaintext bool     `key:"allow_plaintext"`
 	// CORSAllowedOrigins may call the SQL routes from a browser.
 	CORSAllowedOrigins []string `key:"cors_allowed_origins"`
+	// MirrorURLs are the `store mirror` processes whose status the fleet summary includes.
+	MirrorURLs []string `key:"mirror_urls"`
 
 	Retention          time.Duration `key:"retention"`
 	GCGrace            time.Duration `key:"gc_grace" zero:"allowed"`

@@ -33,7 +33,8 @@ var nodeIDPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 // Validate reports every invalid setting.
 func (c Config) Validate() error {
 	return errors.Join(c.validateRequired(), c.validateLiterals(), c.validateStoreURL(), c.validateSecrets(),
-		c.validateTokenKeys(), c.validateRanges(), c.validateSizes(), c.validateChoices(), c.validateNetwork(), c.validateOrigins())
+		c.validateTokenKeys(), c.validateRanges(), c.validateSizes(), c.validateChoices(), c.validateNetwork(),
+		c.validateOrigins(), c.validateMirrorURLs())
 }
 
 func (c Config) validateRequired() error {

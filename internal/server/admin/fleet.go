@@ -36,8 +36,13 @@ func (h *Handler) serveFleet(c *gateway.Call) error {
 		return err
 	}
 	summaries := make([]adminapi.Fleet, len(nodes))
+	var mirrors []adminapi.FleetMirror
 	var group errgroup.Group
 	group.SetLimit(fleetConcurrency)
+	group.Go(func() error {
+		mirrors = h.fetchMirrors(c.GetContext())
+		return nil
+	})
 	for index, node := range nodes {
 		group.Go(func() error {
 			summaries[index] = h.fetchSummary(c.GetContext(), node)
@@ -45,7 +50,9 @@ func (h *Handler) serveFleet(c *gateway.Call) error {
 		})
 	}
 	err = group.Wait()
-	return c.WriteResult(addWaitingTenants(mergeSummaries(summaries)), err)
+	fleet := addWaitingTenants(mergeSummaries(summaries))
+	fleet.Mirrors = mirrors
+	return c.WriteResult(fleet, err)
 }
 
 func (h *Handler) fetchSummary(ctx context.Context, node adminapi.Node) adminapi.Fleet {

@@ -607,6 +607,26 @@ components:
         unprotected: {type: array, maxItems: 100, items: *tenant_status}
         incomplete_count: *integer
         incomplete: {type: array, maxItems: 100, items: *string, description: "Names of tenants with a txid that is lost, or awaits its repair."}
+        mirrors: {type: array, items: {$ref: "#/components/schemas/FleetMirror"}, description: One for each of the node's mirror_urls.}
+    FleetMirror:
+      type: object
+      properties:
+        url: *string
+        status: {$ref: "#/components/schemas/MirrorStatus"}
+        error: *string
+    MirrorStatus:
+      type: object
+      properties:
+        lag_seconds: {type: number}
+        tenant_count: *integer
+        waiting_count: *integer
+        failed_count: *integer
+        source_behind_count: *integer
+        branch_count: *integer
+        damaged_object_count: *integer
+        scrub_delay_seconds: {type: number}
+        copied_bytes: *integer
+        repaired_object_count: *integer
     Operation:
       type: object
       required: [id, kind, state]

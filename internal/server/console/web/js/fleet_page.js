@@ -5,6 +5,7 @@ import { createCard, createErrorNotice, createNotice, createStatistic, createTab
 import { createElement, patchChildren } from "./dom.js";
 import { formatBytes, formatCount, formatDuration, formatQuantity } from "./format.js";
 import { createLagHistogram, getLagTone, lagTargetSeconds } from "./lag.js";
+import { createMirrorLine } from "./mirror.js";
 import { classifyNode, createNodeTable, hasCountedTenants } from "./node_table.js";
 import { pollWhileVisible } from "./tasks.js";
 import { formatTime } from "./zone.js";
@@ -47,6 +48,7 @@ function createSummary(fleet) {
       createStatistic("Lagging", formatTotal(laggingCount), `backup more than ${lagTargetSeconds} s behind`, laggingCount > 0 && "warning"),
       createStatistic("Unprotected", formatTotal(fleet.unprotected_count), "backup damaged, or no owner", fleet.unprotected_count > 0 && "bad"),
       createStatistic("Healthy nodes", formatCount(healthyCount), `of ${formatCount(fleet.nodes.length)}`, healthyCount < fleet.nodes.length && "warning")),
+    createMirrorLine(fleet.mirrors ?? []),
     fleet.tenant_count === 0 && isComplete
       ? createCard("Backup lag", null, createElement("p", "empty", "No tenants. Create one with ", createElement("code", {}, "bilberry tenant create NAME")))
       : createCard("Backup lag", createElement("span", "muted", "Tenants by the age of their oldest commit that is not backed up · logarithmic scale"),

@@ -51,7 +51,11 @@ export interface Fleet {
   nodes: FleetNode[];
   worst: TenantStatus[];
   unprotected: TenantStatus[];
+  mirrors?: FleetMirror[];
 }
+
+export interface MirrorStatus { lag_seconds: number; failed_count: number; source_behind_count: number; damaged_object_count: number }
+export interface FleetMirror { url: string; status?: MirrorStatus; error?: string }
 
 export interface RecoveryResult extends TenantStatus { receipt: Receipt; undo_txid?: number }
 export interface VerifyResult { ok: boolean; damaged: Failure[]; lost: TxidRange[]; protected: boolean }
