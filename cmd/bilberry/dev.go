@@ -31,6 +31,7 @@ DIR/cluster.json describes the cluster once it accepts writes. Running dev again
 directory reopens the cluster with its data and earlier flags; --set KEY= removes an override.
 A child that exits is not restarted. BILBERRY_TOKEN_KEYS replaces the generated token key.`,
 		Example: `  bilberry dev
+  bilberry dev --mirror
   bilberry dev --nodes 1 --port 0 --store-profile none --set retention=1h`,
 		Args: checkArgumentCount,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -47,6 +48,7 @@ A child that exits is not restarted. BILBERRY_TOKEN_KEYS replaces the generated 
 	flags.StringVar(&options.StoreProfile, "store-profile", emulator.ProfileS3, "latency and limits of the emulator: s3 or none")
 	flags.IntVar(&options.StoreShardCount, "store-shards", 1, "number of emulator processes")
 	flags.StringVar(&options.StoreURL, "store", "", "URL of an external store to use instead of the emulator, with standard AWS credentials")
+	options.HasMirror = flags.Bool("mirror", false, "also run a second emulator, and a mirror of the store in it")
 	addSettingsFlag(flags, &options.Settings)
 	setFlagCompletions(command, "store-profile", emulator.ProfileS3, emulator.ProfileNone)
 	command.MarkFlagsMutuallyExclusive("store", "store-profile")
@@ -68,12 +70,17 @@ func completeDevOptions(command *cobra.Command, options *devcluster.Options) (er
 	clearUnlessSet(command, "nodes", &options.NodeCount)
 	clearUnlessSet(command, "store-profile", &options.StoreProfile)
 	clearUnlessSet(command, "store-shards", &options.StoreShardCount)
+	clearUnlessSet(command, "mirror", &options.HasMirror)
 	if devcluster.Exists(options.Directory) {
 		clearUnlessSet(command, "port", &options.Port)
 	}
 	// Temporary credentials expire, so the nodes inherit them instead of having them saved.
 	if os.Getenv("AWS_SESSION_TOKEN") == "" {
 		options.StoreCredentials = getEnvironmentCredentials()
+	}
+	// A cluster that is recovered from the mirror of the running one needs no credentials in the environment.
+	if dev, _ := devcluster.ReadInfo(getDevDirectory()); dev.Mirror != nil && options.StoreURL == dev.Mirror.Store.URL {
+		options.StoreCredentials = dev.Mirror.Store.Credentials
 	}
 	// A recovered cluster needs the keys of the original's tokens.
 	if keys, isSet := os.LookupEnv("BILBERRY_TOKEN_KEYS"); isSet {
@@ -100,6 +107,9 @@ func runDevCluster(command *cobra.Command, options devcluster.Options) error {
 		return err
 	}
 	rows := [][]string{{"  console", cluster.Nodes[0].URL + console.Path}, {"  store", cluster.Info.Store.URL}}
+	if cluster.Mirror != nil {
+		rows = append(rows, []string{"  mirror", cluster.Info.Mirror.Store.URL})
+	}
 	for _, node := range cluster.Nodes[:min(len(cluster.Nodes), maxListedChildCount)] {
 		rows = append(rows, []string{"  " + node.ID, node.URL})
 	}

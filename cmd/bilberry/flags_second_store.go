@@ -64,8 +64,10 @@ func (f secondStoreFlag) openStore(command *cobra.Command) (*objectstore.Client,
 	if (options.AccessKeyID == "") != (options.SecretAccessKey == "") {
 		return nil, newUsageError("%s and %s must be set together", keyID, secret)
 	}
-	if options.AccessKeyID == "" && firstURL == dev.Store.URL {
-		options.AccessKeyID, options.SecretAccessKey = dev.Store.AccessKeyID, dev.Store.SecretAccessKey
+	for _, storeURL := range []string{secondURL, firstURL} {
+		if credentials, isFound := dev.FindCredentials(storeURL); isFound && options.AccessKeyID == "" {
+			options.AccessKeyID, options.SecretAccessKey = credentials.AccessKeyID, credentials.SecretAccessKey
+		}
 	}
 	return objectstore.Open(command.Context(), secondURL, options)
 }

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"cmp"
+
 	"github.com/spf13/cobra"
 
 	"bilberry.dev/bilberry/internal/store/objectstore"
@@ -15,7 +17,7 @@ func addStoreFlag(command *cobra.Command) {
 	_ = command.MarkFlagFilename("store-ca-file") // The flag exists.
 }
 
-// openStore opens the selected store: the dev cluster's with its own
+// openStore opens the selected store: the dev cluster's and its mirror with their own
 // credentials, and any other with the standard AWS credentials.
 func openStore(command *cobra.Command) (*objectstore.Client, error) {
 	return openStoreWithOptions(command, objectstore.Options{})
@@ -25,15 +27,14 @@ func openStoreWithOptions(command *cobra.Command, options objectstore.Options) (
 	storeURL := getFlagOrVariable(command, "store", "BILBERRY_STORE_URL")
 	options.CAFile = getFlagOrVariable(command, "store-ca-file", "BILBERRY_STORE_CA_FILE")
 	dev, err := readDevCluster("store", "BILBERRY_STORE_URL")
-	if storeURL != "" && storeURL != dev.Store.URL {
-		if _, err := objectstore.ParseURL(storeURL); err != nil {
-			return nil, markUsageError(err)
-		}
-		return objectstore.Open(command.Context(), storeURL, options)
-	}
 	if storeURL == "" && err != nil {
 		return nil, err
 	}
-	options.AccessKeyID, options.SecretAccessKey = dev.Store.AccessKeyID, dev.Store.SecretAccessKey
-	return objectstore.Open(command.Context(), dev.Store.URL, options)
+	storeURL = cmp.Or(storeURL, dev.Store.URL)
+	if credentials, isFound := dev.FindCredentials(storeURL); isFound {
+		options.AccessKeyID, options.SecretAccessKey = credentials.AccessKeyID, credentials.SecretAccessKey
+	} else if _, err := objectstore.ParseURL(storeURL); err != nil {
+		return nil, markUsageError(err)
+	}
+	return objectstore.Open(command.Context(), storeURL, options)
 }

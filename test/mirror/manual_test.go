@@ -8,10 +8,8 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -24,7 +22,6 @@ import (
 	"bilberry.dev/bilberry/internal/store/clusterrecord"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/tools/devcluster"
-	"bilberry.dev/bilberry/internal/tools/devcluster/clustertest"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 	"bilberry.dev/bilberry/internal/tools/emulator/emulatortest"
 )
@@ -34,9 +31,9 @@ var (
 	directoryPattern = regexp.MustCompile(`^bilberry dev .*--dir (\S+)`)
 )
 
-// listDocumentedCommands returns the commands under heading in docs/operate/mirror.md.
-func listDocumentedCommands(t *testing.T, heading string) (commands []string) {
-	page, err := os.ReadFile("../../docs/operate/mirror.md")
+// listDocumentedCommands returns the commands under heading in the page name of docs/operate.
+func listDocumentedCommands(t *testing.T, name, heading string) (commands []string) {
+	page, err := os.ReadFile("../../docs/operate/" + name)
 	require.NoError(t, err)
 	_, section, _ := strings.Cut(string(page), "\n## "+heading+"\n")
 	section, _, _ = strings.Cut(section, "\n## ")
@@ -61,30 +58,21 @@ func TestDocumentedDrillAndRecoveryWork(t *testing.T) {
 	require.NoError(t, err)
 	f.compactTenants("shop")
 
-	directory := t.TempDir()
-	newShellCommand := func(line string) *exec.Cmd {
-		command := exec.CommandContext(t.Context(), "sh", "-c", "exec "+line)
-		command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
-		command.Dir, command.Env = directory, slices.Concat(os.Environ(), original.ListEnvironment(), []string{
-			"PATH=" + filepath.Dir(clustertest.BuildBinary(t)), "AWS_EC2_METADATA_DISABLED=true", "BILBERRY_TOKEN_KEYS=" + tokenKey,
-			"ORIGINAL=" + original.URL, "MIRROR=" + f.target.URL, "DRILL=" + drill.URL,
-		})
-		return command
-	}
-	runSection := func(heading string) {
-		for _, line := range listDocumentedCommands(t, heading) {
+	terminal := &shell{t, t.TempDir(), append(original.ListEnvironment(),
+		"ORIGINAL="+original.URL, "MIRROR="+f.target.URL, "DRILL="+drill.URL)}
+	runSteps := func(page string) {
+		for _, line := range listDocumentedCommands(t, page, "Steps") {
 			if match := directoryPattern.FindStringSubmatch(line); match != nil {
-				f.startProcess(newShellCommand(line))
-				f.requireServedRowCount(filepath.Join(directory, match[1]), token.Token, 3)
+				f.startProcess(terminal.newCommand(line))
+				f.requireServedRowCount(filepath.Join(terminal.directory, match[1]), token.Token, 3)
 				continue
 			}
-			output, err := newShellCommand(line).CombinedOutput()
-			require.NoError(t, err, "%s\n%s", line, output)
+			terminal.runLine(line)
 		}
 	}
 
 	address := findFreeAddress(t)
-	mirroring := newShellCommand(strings.Replace(listDocumentedCommands(t, "Keep a mirror")[0], "127.0.0.1:9400", address, 1))
+	mirroring := terminal.newCommand(strings.Replace(listDocumentedCommands(t, "mirror.md", "Keep a mirror")[0], "127.0.0.1:9400", address, 1))
 	waitForMirror := f.startProcess(mirroring)
 	f.waitUntil(func() error {
 		_, err := f.restoreFrom(f.target, "shop", selectTxid(last)...)
@@ -102,11 +90,11 @@ func TestDocumentedDrillAndRecoveryWork(t *testing.T) {
 	require.NoError(t, errors.Join(mirroring.Process.Signal(os.Interrupt), waitForMirror(), f.Nodes[0].Kill()))
 
 	originalKeys, mirroredKeys := f.listSettledETags(f.openSource()), f.listSettledETags(f.openTarget())
-	runSection("Run a drill")
+	runSteps("drill.md")
 	assert.Equal(t, originalKeys, f.listETags(f.openSource(), ""))
 	assert.Equal(t, mirroredKeys, f.listETags(f.openTarget(), ""))
 
-	runSection("Recover from a lost region")
+	runSteps("lost-region.md")
 	record, err := clusterrecord.Read(t.Context(), f.openSource())
 	require.NoError(t, err)
 	assert.Equal(t, clusterrecord.StateRetired, record.State)

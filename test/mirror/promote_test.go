@@ -60,7 +60,7 @@ func (f *fixture) restartOnTarget() {
 
 func ignoreExit(*devcluster.Process, error) {}
 
-// The steps are those of "Move to another bucket" in docs/operate/runbook.md.
+// The steps are those of docs/operate/move.md.
 func TestRunbookMovesACluster(t *testing.T) {
 	options := devcluster.Options{OnExit: ignoreExit}
 	if *movedTenantCount >= 1000 {

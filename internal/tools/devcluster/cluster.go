@@ -50,6 +50,8 @@ type Options struct {
 	StoreCredentials emulator.Credentials
 	// StoreChanges, if not nil, lets an existing cluster get another StoreURL, or its emulator another Port.
 	StoreChanges StoreChanges
+	// HasMirror, if not nil, adds or removes a second emulator and a `store mirror` process that fills it.
+	HasMirror *bool
 	// Environment holds additional KEY=VALUE entries for every child, such as GOMAXPROCS=2.
 	Environment []string
 	// OnExit is called when a child exits other than by Kill or Stop. It must not control that child.
@@ -80,6 +82,8 @@ type Cluster struct {
 	// Stores and Emulator are nil with an external store.
 	Stores   []*Process
 	Emulator *emulator.Client
+	// MirrorStore and Mirror are nil without a mirror.
+	MirrorStore, Mirror *Process
 
 	lock     *os.File
 	ports    portReservations
@@ -140,14 +144,21 @@ func (c *Cluster) startProcesses(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
+	ctx, cancel := context.WithTimeout(ctx, baseStartTimeout+time.Duration(len(saved.NodePorts))*startTimeoutPerNode)
+	defer cancel()
+	if err := c.prepareMirror(options, saved); err != nil {
+		return err
+	}
+	// The changed store may be the mirror's.
+	if err := startIfPresent(ctx, c.MirrorStore); err != nil {
+		return err
+	}
 	if err := saved.checkChangedStore(ctx, options); err != nil {
 		return err
 	}
 	if err := c.prepareProcesses(options, saved); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, baseStartTimeout+time.Duration(len(c.Nodes))*startTimeoutPerNode)
-	defer cancel()
 	if err := StartAll(ctx, c.Stores); err != nil {
 		return err
 	}
@@ -156,6 +167,10 @@ func (c *Cluster) startProcesses(ctx context.Context, options Options) error {
 	}
 	if err := c.startNodes(ctx); err != nil {
 		return err
+	}
+	// The nodes have written the cluster record, which the mirror needs.
+	if err := startIfPresent(ctx, c.Mirror); err != nil {
+		return fmt.Errorf("%w; --mirror=false starts the cluster without its mirror", err)
 	}
 	if len(c.Stores) > 0 {
 		c.Emulator = &emulator.Client{Endpoints: saved.listEndpoints()}
@@ -202,7 +217,7 @@ func (c *Cluster) Stop() error { return c.stopOnce() }
 
 func (c *Cluster) stopProcesses() error {
 	err := os.RemoveAll(c.getInfoPath())
-	for _, processes := range [][]*Process{c.Nodes, c.Stores} {
+	for _, processes := range [][]*Process{c.Nodes, listIfPresent(c.Mirror), c.Stores, listIfPresent(c.MirrorStore)} {
 		var group errgroup.Group
 		for _, process := range processes {
 			group.Go(process.Stop)

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/config"
@@ -36,6 +37,9 @@ type definition struct {
 	Settings         map[string]string    `json:"settings"`
 	NodePorts        []int                `json:"node_ports"`
 	ShardPorts       []int                `json:"shard_ports"`
+	// MirrorPorts is nil without a mirror.
+	MirrorPorts       []int                `json:"mirror_ports,omitempty"`
+	MirrorCredentials emulator.Credentials `json:"mirror_credentials,omitzero"`
 	// hasChangedStore is set if the options have replaced the saved store.
 	hasChangedStore bool
 }
@@ -55,11 +59,18 @@ func loadDefinition(options Options, reservations *portReservations) (*definitio
 	} else if err != nil {
 		return nil, err
 	}
+	formerMirrorURL := result.getMirrorStoreURL()
 	if err := result.applyOptions(options); err != nil {
 		return nil, failure.Errorf(failure.InvalidRequest, "%w", err)
 	}
-	if err := reservations.assignPorts(options.Port, result.NodePorts, result.ShardPorts); err != nil {
+	storePorts := slices.Concat(result.ShardPorts, result.MirrorPorts)
+	if err := reservations.assignPorts(options.Port, result.NodePorts, storePorts); err != nil {
 		return nil, err
+	}
+	copy(result.MirrorPorts, storePorts[copy(result.ShardPorts, storePorts):])
+	if result.getStoreURL() == formerMirrorURL && result.getMirrorStoreURL() != formerMirrorURL {
+		return nil, failure.Errorf(failure.InvalidRequest,
+			"the cluster in %s has moved to its second emulator, so --mirror and --port cannot change", options.Directory)
 	}
 	if err := result.validate(); err != nil {
 		return nil, failure.Errorf(failure.InvalidRequest, "%w", err)
@@ -90,7 +101,10 @@ func (d *definition) applyOptions(options Options) error {
 	}
 	d.NodePorts = append(d.NodePorts, make([]int, nodeCount-len(d.NodePorts))...)
 	d.StoreProfile = cmp.Or(options.StoreProfile, d.StoreProfile, emulator.ProfileS3)
-	if d.ExternalStoreURL != "" {
+	d.applyMirrorOption(options.HasMirror)
+	if d.ExternalStoreURL != "" && d.ExternalStoreURL == d.getMirrorStoreURL() {
+		d.Credentials = d.MirrorCredentials
+	} else if d.ExternalStoreURL != "" {
 		d.Credentials = cmp.Or(options.StoreCredentials, d.Credentials)
 	}
 	maps.Copy(d.Settings, options.Settings)
@@ -143,6 +157,9 @@ func (d *definition) buildNodeSettings(index int, dataDirectory string) map[stri
 	}
 	if len(d.NodePorts) <= config.Default().LogReplicas {
 		settings["log_replicas"] = 0
+	}
+	if d.hasMirrorProcess() {
+		settings["mirror_urls"] = []string{formatURL(d.MirrorPorts[mirrorProcessPortIndex])}
 	}
 	for key, value := range d.Settings {
 		settings[key] = value

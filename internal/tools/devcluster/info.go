@@ -22,9 +22,10 @@ const infoFileName = "cluster.json"
 
 // Info is the content of cluster.json, which exists from readiness until shutdown.
 type Info struct {
-	AdminToken string     `json:"admin_token"`
-	Store      StoreInfo  `json:"store"`
-	Nodes      []NodeInfo `json:"nodes"`
+	AdminToken string      `json:"admin_token"`
+	Store      StoreInfo   `json:"store"`
+	Nodes      []NodeInfo  `json:"nodes"`
+	Mirror     *MirrorInfo `json:"mirror,omitempty"`
 }
 
 // ProcessInfo identifies a child process as it was first started. Command starts it again.

@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"go.yaml.in/yaml/v3"
+
+	"bilberry.dev/bilberry/internal/tools/emulator"
 )
 
 // Each child has a directory named by its ID, with its configuration file,
@@ -25,17 +27,19 @@ func newProcess(options Options, id string, port int, readinessPath string) (*Pr
 	return process, os.MkdirAll(process.DataDir, 0o700)
 }
 
-func (d *definition) prepareShard(options Options, index int) (*Process, error) {
-	process, err := newProcess(options, fmt.Sprintf("store-%d", index+1), d.ShardPorts[index], "/_emulator/stats")
+func (d *definition) prepareEmulator(
+	options Options, id string, port, shardCount int, credentials emulator.Credentials,
+) (*Process, error) {
+	process, err := newProcess(options, id, port, "/_emulator/stats")
 	if err != nil {
 		return nil, err
 	}
 	credentialsPath := filepath.Join(options.Directory, process.ID, "credentials.json")
 	process.Command = []string{
-		options.Binary, "emulator", "--dir", process.DataDir, "--listen", formatAddress(d.ShardPorts[index]),
-		"--profile", d.StoreProfile, "--shard-count", fmt.Sprint(len(d.ShardPorts)), "--credentials-file", credentialsPath,
+		options.Binary, "emulator", "--dir", process.DataDir, "--listen", formatAddress(port),
+		"--profile", d.StoreProfile, "--shard-count", fmt.Sprint(shardCount), "--credentials-file", credentialsPath,
 	}
-	return process, writeJSONFile(credentialsPath, d.Credentials)
+	return process, writeJSONFile(credentialsPath, credentials)
 }
 
 func (d *definition) prepareNode(options Options, index int) (*Process, error) {
@@ -57,8 +61,8 @@ func (c *Cluster) prepareProcesses(options Options, saved *definition) error {
 	if err := writeJSONFile(filepath.Join(c.Directory, definitionFileName), saved); err != nil {
 		return err
 	}
-	for index := range saved.ShardPorts {
-		shard, err := saved.prepareShard(options, index)
+	for index, port := range saved.ShardPorts {
+		shard, err := saved.prepareEmulator(options, fmt.Sprintf("store-%d", index+1), port, len(saved.ShardPorts), saved.Credentials)
 		if err != nil {
 			return err
 		}
@@ -83,6 +87,7 @@ func (p *Process) buildInfo() ProcessInfo {
 
 func (c *Cluster) buildInfo(saved *definition) Info {
 	info := Info{AdminToken: saved.AdminToken, Store: StoreInfo{URL: saved.getStoreURL(), Credentials: saved.Credentials}}
+	info.Mirror = c.buildMirrorInfo(saved)
 	for _, shard := range c.Stores {
 		info.Store.Shards = append(info.Store.Shards, ShardInfo{Endpoint: shard.URL, ProcessInfo: shard.buildInfo()})
 		info.Store.ShardInfo = info.Store.Shards[0]
