@@ -8,6 +8,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/httpmux"
 	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/base/timeslice"
 	"bilberry.dev/bilberry/internal/control/config"
@@ -30,14 +31,14 @@ const (
 	bulkRequestBytes = 1 << 20
 )
 
-// Limits refuses work beyond the node's capacity instead of queueing it. SQL and
+// Limits refuses work beyond the node's capacity. SQL and
 // admin requests are counted apart, so that an overloaded node can be administered.
 type Limits struct {
 	SQLRequests   *Limiter
 	AdminRequests *Limiter
 	Operations    *Limiter
 	resources     resource.Account
-	scheduling    schedulingMonitor
+	admission     *admissionQueue
 	scheduler     *timeslice.Scheduler
 	cpuShares     *lru.Cache[string, *timeslice.Group]
 	requestRate   int
@@ -59,10 +60,13 @@ func newLimits(settings config.Config, resources resource.Account, scheduler *ti
 	maxOperations := int64(settings.MaxOperations)
 	isToken, isReadOnly := func(s Scope) bool { return s.IsToken }, func(s Scope) bool { return s.IsReadOnly }
 	cpuShares, _ := lru.New[string, *timeslice.Group](maxCPUShares) // Fails only for a size below 1.
+	requests := newLimiter("concurrent SQL requests",
+		int64(settings.MaxRequests), int64(settings.MaxTenantRequests), isReadOnly)
 	return &Limits{
+		admission:     newAdmissionQueue(requests, resources),
 		scheduler:     scheduler,
 		cpuShares:     cpuShares,
-		SQLRequests:   newLimiter("concurrent SQL requests", int64(settings.MaxRequests), int64(settings.MaxTenantRequests), isReadOnly),
+		SQLRequests:   requests,
 		AdminRequests: newLimiter("concurrent admin requests", MaxAdminRequests, maxTenantAdminRequests, isToken),
 		Operations:    newLimiter("concurrent operations", maxOperations, (maxOperations+1)/2, isToken),
 		resources:     resources,
@@ -76,14 +80,29 @@ func (l *Limits) admitCall(c *Call) error {
 	if !c.Endpoint.isSQL() {
 		return c.reserve(l.AdminRequests, 1)
 	}
-	if l.SQLRequests.exceedsFairShare(c.GetScope(), overloadRequestCount) && l.scheduling.isDelayed() {
-		return errOverloaded
+	if l.admission.mustWait(c.GetScope()) {
+		if err := l.waitForAdmission(c); err != nil {
+			return err
+		}
 	}
 	if err := c.reserve(l.SQLRequests, 1); err != nil {
 		return err
 	}
 	c.Memory = l.resources.Memory.NewAllowance(c.GetOwner(), bulkRequestBytes)
 	return c.Memory.Charge(requestOverheadBytes)
+}
+
+// waitForAdmission charges a forwarded request, which shares its connection. Any other is covered by its own.
+func (l *Limits) waitForAdmission(c *Call) error {
+	if c.FromPeer {
+		bodyBytes := min(max(c.Request.ContentLength, 0), httpmux.MaxBodyBytes)
+		held, err := l.resources.Memory.Reserve(c.GetOwner(), requestOverheadBytes+bodyBytes)
+		if err != nil {
+			return err
+		}
+		defer held.Release()
+	}
+	return l.admission.waitForTurn(c.GetContext(), c.GetScope())
 }
 
 // getCPUShare returns the group in which the large bodies of a tenant are decoded.

@@ -1,68 +1,160 @@
 package gateway
 
 import (
+	"context"
 	"runtime"
+	"runtime/metrics"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/resource"
 )
+
+// Goroutines have no priorities, so the log, the stream writer and a quiet tenant's request wait behind every runnable
+// goroutine at each of their steps. Refusing the excess at once does not help: a refusal costs a third of a commit,
+// and frees its connection for the next request. So the excess first waits, without being runnable.
+// See journal/admission-queue.md.
 
 const (
-	// overloadRequestCount is the number of concurrent SQL requests above which
-	// a CPU backlog causes refusals of the busiest tenants. Shorter bursts are queued.
-	overloadRequestCount = 1024
-	maxSchedulingDelay   = 25 * time.Millisecond
-	// minBacklogDuration is how long excessive delays must have lasted. The requests that queued
-	// during a disk stall or a restart all become runnable at once, but a node with spare cores drains them.
-	minBacklogDuration = time.Second
-	// backlogDecayDivisor makes a backlog last while the delay is excessive for a third of the time.
-	backlogDecayDivisor = 2
+	// No request waits while the node runs at most burstRequestsPerCore for each core.
+	burstRequestsPerCore = 32
+	// Waiting requests start while fewer than runnablePerCore goroutines for each core are runnable.
+	runnablePerCore = 8
+	// turnLength requests of a scope start together, so that they find its database in the processor's cache.
+	turnLength = 8
+	// admissionTimeout is how long a request waits before it is refused.
+	admissionTimeout = 2 * time.Second
+	// Waiting requests hold at most 1/waitingConnectionDivisor of the connections. A refusal for lack of
+	// a connection closes it, which doubles its cost.
+	waitingConnectionDivisor = 3
 )
 
-var errOverloaded = failure.Errorf(failure.RateLimited,
-	"the node is overloaded: it has over %d concurrent SQL requests and waits over %s for a CPU", overloadRequestCount, maxSchedulingDelay)
+var (
+	errAdmissionTimeout = failure.Errorf(failure.RateLimited,
+		"the node is overloaded: the request has waited %s for a CPU", admissionTimeout)
+	errQueueFull = failure.Errorf(failure.RateLimited,
+		"the node is overloaded: the tenant has its share of the requests that wait for a CPU")
+)
 
-// schedulingMonitor measures how long a runnable goroutine waits. Goroutines have
-// no priorities, so the log and the stream writer wait that long at every step.
-type schedulingMonitor struct {
-	mutex sync.Mutex
-	// startTime is zero unless the probe's goroutine is waiting.
-	startTime time.Time
-	// delayedUntil extends an excessive delay by its own length, which covers the next probe's wait.
-	delayedUntil time.Time
-	// backlogDuration is the sum of the excessive delays up to backlogTime, less its decay.
-	backlogDuration time.Duration
-	backlogTime     time.Time
+// admissionQueue delays the SQL requests of the busiest scopes while the cores have a backlog. It never waits for
+// a request to end, so a request that holds a write lock, or waits for a disk, cannot keep another from starting.
+type admissionQueue struct {
+	requests                     *Limiter
+	burstCount, maxRunnableCount int64
+	// Above maxWaitingCount, only a scope with less than an equal share of that may add a request.
+	maxWaitingCount int
+	countRunnable   func() int64
+	// isDispatching is set while turns is not empty. It changes under the mutex.
+	isDispatching atomic.Bool
+
+	mutex  sync.Mutex
+	queues map[Scope][]waitingRequest
+	// turns has the keys of queues, in the order in which they are served.
+	turns []Scope
+	// turnCount is how many requests of turns[0] have started in its current turn.
+	turnCount, waitingCount int
 }
 
-// isDelayed reports whether the wait exceeds maxSchedulingDelay, and has for minBacklogDuration.
-// It starts a probe unless one is waiting.
-func (p *schedulingMonitor) isDelayed() bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	now := time.Now()
-	if p.startTime.IsZero() {
-		p.startTime = now
-		go p.runProbe()
+type waitingRequest struct {
+	deadline time.Time
+	outcome  chan error
+}
+
+func newAdmissionQueue(requests *Limiter, resources resource.Account) *admissionQueue {
+	coreCount, connectionCount := max(resources.Machine.CPUs, 2), resources.Connections.GetUsage().Capacity
+	return &admissionQueue{
+		maxWaitingCount: int(min(requests.nodeLimit, connectionCount/waitingConnectionDivisor)),
+		requests:        requests, burstCount: burstRequestsPerCore * coreCount, maxRunnableCount: runnablePerCore * coreCount,
+		countRunnable: countRunnableGoroutines, queues: map[Scope][]waitingRequest{},
 	}
-	delay := now.Sub(p.startTime)
-	return (delay > maxSchedulingDelay || now.Before(p.delayedUntil)) && p.computeBacklog(delay) >= minBacklogDuration
 }
 
-// computeBacklog returns backlogDuration after a wait of delay since startTime.
-func (p *schedulingMonitor) computeBacklog(delay time.Duration) time.Duration {
-	decay := p.startTime.Sub(p.backlogTime) / backlogDecayDivisor
-	return min(max(0, p.backlogDuration-decay)+delay, 2*minBacklogDuration)
+func countRunnableGoroutines() int64 {
+	samples := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+	metrics.Read(samples)
+	return int64(samples[0].Value.Uint64())
 }
 
-func (p *schedulingMonitor) runProbe() {
-	runtime.Gosched() // A new goroutine runs next; this moves it to the end of the global queue.
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if delay := time.Since(p.startTime); delay > maxSchedulingDelay {
-		p.delayedUntil = time.Now().Add(min(delay, time.Second))
-		p.backlogDuration, p.backlogTime = p.computeBacklog(delay), time.Now()
+// mustWait reports whether a new request of caller must call waitForTurn.
+func (q *admissionQueue) mustWait(caller Scope) bool {
+	if q.isDispatching.Load() && q.hasQueue(caller) {
+		return true
 	}
-	p.startTime = time.Time{}
+	return q.requests.exceedsFairShare(caller, q.burstCount) &&
+		(q.isDispatching.Load() || q.countRunnable() >= q.maxRunnableCount)
+}
+
+func (q *admissionQueue) hasQueue(caller Scope) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.queues[caller] != nil
+}
+
+// waitForTurn returns nil once the request may start.
+func (q *admissionQueue) waitForTurn(ctx context.Context, caller Scope) error {
+	outcome, isFirst := q.addRequest(caller)
+	if outcome == nil {
+		return errQueueFull
+	}
+	if isFirst {
+		go q.dispatchRequests()
+	}
+	select {
+	case err := <-outcome:
+		return err
+	case <-ctx.Done():
+		return failure.Errorf(failure.RateLimited, "the request ended while it waited for a CPU: %w", ctx.Err())
+	}
+}
+
+// addRequest returns nil if caller has its share of a full queue.
+func (q *admissionQueue) addRequest(caller Scope) (outcome chan error, isFirst bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	queue := q.queues[caller]
+	if queue == nil {
+		q.turns = append(q.turns, caller)
+	} else if q.waitingCount >= q.maxWaitingCount && len(queue) >= q.maxWaitingCount/len(q.turns) {
+		return nil, false
+	}
+	outcome = make(chan error, 1)
+	q.queues[caller] = append(queue, waitingRequest{time.Now().Add(admissionTimeout), outcome})
+	q.waitingCount++
+	return outcome, !q.isDispatching.Swap(true)
+}
+
+// dispatchRequests follows the pace of the cores: after each batch it yields to the goroutines that are runnable.
+func (q *admissionQueue) dispatchRequests() {
+	for isWaiting := true; isWaiting; {
+		runtime.Gosched()
+		room := max(q.maxRunnableCount, q.burstCount-q.requests.GetUsage()) - q.countRunnable()
+		isWaiting = q.startBatch(max(room, 1))
+	}
+}
+
+// startBatch starts up to count requests, refuses the overdue ones before them, and reports whether others remain.
+func (q *admissionQueue) startBatch(count int64) (isWaiting bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for now := time.Now(); count > 0 && len(q.turns) > 0; {
+		caller := q.turns[0]
+		queue := q.queues[caller]
+		if now.After(queue[0].deadline) {
+			queue[0].outcome <- errAdmissionTimeout
+		} else {
+			queue[0].outcome <- nil
+			count, q.turnCount = count-1, q.turnCount+1
+		}
+		q.waitingCount--
+		if q.queues[caller] = queue[1:]; len(queue) == 1 {
+			delete(q.queues, caller)
+			q.turns, q.turnCount = q.turns[1:], 0
+		} else if q.turnCount == turnLength {
+			q.turns, q.turnCount = append(q.turns[1:], caller), 0
+		}
+	}
+	q.isDispatching.Store(len(q.turns) > 0)
+	return len(q.turns) > 0
 }
