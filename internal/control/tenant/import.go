@@ -9,10 +9,16 @@ import (
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/resource"
+	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/control/action"
 	"bilberry.dev/bilberry/internal/control/admission"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/sqlite/importer"
+)
+
+const (
+	receiveBufferBytes = 256 << 10
+	writebackStepBytes = 4 << 20
 )
 
 // Import makes a tenant on this node from a SQLite file or a SQL dump. After a dry run the tenant is nil.
@@ -77,6 +83,12 @@ func receiveFile(upload *temporaryFile, content io.Reader) error {
 	if err != nil {
 		return upload.host.markNewFileError(err)
 	}
-	_, err = io.Copy(file, content)
+	// Writeback overlaps the upload, so that the fsync of the installation finds little to do.
+	buffer := make([]byte, receiveBufferBytes)
+	for offset, count := int64(0), int64(writebackStepBytes); count == writebackStepBytes && err == nil; offset += count {
+		if count, err = io.CopyBuffer(file, io.LimitReader(content, writebackStepBytes), buffer); err == nil && count > 0 {
+			err = vfs.IgnoreUnsupported(file.Writeback(vfs.NoWait, offset, count))
+		}
+	}
 	return errors.Join(err, file.Close())
 }

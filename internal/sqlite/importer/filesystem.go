@@ -25,7 +25,7 @@ type fileSystem struct {
 
 func (s *fileSystem) Open(name string, flags sqlitevfs.OpenFlag) (sqlitevfs.File, sqlitevfs.OpenFlag, error) {
 	if name == databaseName {
-		return &databaseFile{volatileFile: volatileFile{file: s.database, files: s}}, flags, nil
+		return &databaseFile{volatileFile: volatileFile{file: &readaheadFile{File: s.database}, files: s}}, flags, nil
 	}
 	if name != "" && name != databaseName+"-journal" {
 		return nil, flags, sqlite3.CANTOPEN

@@ -158,7 +158,7 @@ func runIndexProofs(ctx context.Context, c *connection, proofs []*tableProof) er
 	var workers errgroup.Group
 	workers.SetLimit(proofWorkerCount)
 	readTree := func(table *tableProof, rootPage uint32, reader *treeReader) {
-		reader.file, reader.remainingPageCount = c.file, fileSize/int64(pageSize)
+		reader.file, reader.remainingPageCount = &readaheadFile{File: c.file}, fileSize/int64(pageSize)
 		reader.pageSize, reader.usableSize = pageSize, pageSize-int(header[reservedSizeOffset])
 		workers.Go(func() error {
 			defer func() {
