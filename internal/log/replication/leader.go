@@ -3,6 +3,7 @@ package replication
 import (
 	"context"
 	"errors"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,6 +39,9 @@ type Leader struct {
 	machine     *protocol.Leader
 	setReplicas func(context.Context, []string) error
 	senders     map[string]sender
+	// widenTimer is armed while awaitedRound is unconfirmed.
+	widenTimer   *time.Timer
+	awaitedRound uint64
 
 	stateChanged contextutil.Broadcast
 
@@ -68,13 +72,17 @@ func newLeader(s *Service, log protocol.LogID, file *logfile.Log) *Leader {
 		}),
 	}
 	l.ctx, l.cancel = context.WithCancelCause(context.Background())
+	l.widenTimer = time.AfterFunc(math.MaxInt64, l.widenRound)
 	s.replyHandlers.Store(request, func(status protocol.Message) {
 		if recorder := s.options.TimeRecorder; recorder != nil {
 			recorder.ObserveReplica(status.Time) // It precedes the acknowledgement of the commits that status makes durable.
 		}
 		l.updateMachine(func() { l.machine.ReceiveStatus(status) })
 	})
-	context.AfterFunc(l.ctx, func() { s.replyHandlers.Delete(request) })
+	context.AfterFunc(l.ctx, func() {
+		s.replyHandlers.Delete(request)
+		l.widenTimer.Stop()
+	})
 	l.workers.Go(l.syncAppendedFrames)
 	l.workers.Go(l.runTicks)
 	return l
@@ -108,13 +116,6 @@ func (l *Leader) DurableOffset() uint64 { return l.durableOffset.Load().value }
 // WaitDurable waits until DurableOffset reaches offset. After an error, the seal may still include the frames.
 func (l *Leader) WaitDurable(ctx context.Context, offset uint64) error {
 	return l.waitForWatermark(ctx, l.durableOffset, offset)
-}
-
-// ConfirmOwnership returns nil only if the epoch was not sealed when the call started.
-func (l *Leader) ConfirmOwnership(ctx context.Context) error {
-	var round uint64
-	l.updateMachine(func() { round = l.machine.StartRound() })
-	return l.waitForWatermark(ctx, l.confirmedRound, round)
 }
 
 // CopyOffsets returns the highest fsynced offset of the owner and of each current or proposed member.
@@ -184,7 +185,7 @@ func (l *Leader) updateMachine(update func()) {
 	}
 	l.stateChanged.NotifyAll()
 	l.durableOffset.advanceTo(l.machine.DurableOffset())
-	l.confirmedRound.advanceTo(l.machine.ConfirmedRound())
+	l.publishConfirmedRound()
 	l.groupEnd.Store(l.machine.End())
 	for node, sender := range l.senders {
 		if l.machine.IsAppendDue(node) {

@@ -29,6 +29,8 @@ type peer struct {
 	proven       uint64 // The highest synced of all incarnations.
 
 	sentRound, answeredRound, rewindRound uint64
+	// answerNumber orders the peers that have the same answeredRound.
+	answerNumber uint64
 
 	target      uint64 // The log's end when the peer last reached its previous target.
 	caughtUp    bool
@@ -53,6 +55,9 @@ type Leader struct {
 	opened, stopped                bool
 	released, end, synced, durable uint64
 	round, confirmedRound          uint64
+	// The rounds above wideRound are due only to narrowPeer.
+	wideRound, answerCount uint64
+	narrowPeer             *peer
 
 	tickCount        int
 	unconfirmedTicks int
@@ -93,13 +98,6 @@ func (l *Leader) DurableOffset() uint64 { return l.durable }
 // ConfirmedRound returns the highest round that started before any seal of the epoch.
 func (l *Leader) ConfirmedRound() uint64 { return l.confirmedRound }
 
-// StartRound returns a new round. One message to a peer serves all rounds started before it.
-func (l *Leader) StartRound() uint64 {
-	l.round++
-	l.advance()
-	return l.round
-}
-
 // RecordAppended records the end of the owner's log, unsynced frames included.
 func (l *Leader) RecordAppended(end uint64) { l.end = max(l.end, end) }
 
@@ -125,7 +123,7 @@ func (l *Leader) ListProofs() Proofs {
 // IsAppendDue reports whether PrepareAppend would return a message for node.
 func (l *Leader) IsAppendDue(node string) bool {
 	p := l.findPeer(node)
-	return p != nil && !l.stopped && (p.sentRound != l.round || l.canSendFrames(p))
+	return p != nil && !l.stopped && (p.sentRound != l.selectRound(p) || l.canSendFrames(p))
 }
 
 func (l *Leader) canSendFrames(p *peer) bool {
@@ -140,10 +138,10 @@ func (l *Leader) PrepareAppend(node string) (message Message, withFrames, due bo
 	}
 	p := l.findPeer(node)
 	p.next = max(p.next, l.released)
-	p.sentRound = l.round
+	p.sentRound = l.selectRound(p)
 	return Message{
 		Kind: KindAppend, From: l.options.Log.Stream.Node, To: node, Log: l.options.Log,
-		Request: l.options.Request, Round: l.round, Incarnation: p.incarnation,
+		Request: l.options.Request, Round: p.sentRound, Incarnation: p.incarnation,
 		Start: l.released, Offset: p.next, Proofs: l.ListProofs(),
 	}, l.canSendFrames(p), true
 }
@@ -170,17 +168,18 @@ func (l *Leader) ReceiveStatus(status Message) {
 		return
 	}
 	if status.Incarnation != p.incarnation {
-		l.round++
+		l.addWideRound()
 		*p = peer{
 			node: p.node, incarnation: status.Incarnation, firstRound: l.round, next: status.Offset,
 			proven: p.proven, target: l.end, lagTicks: p.lagTicks, stallTicks: p.stallTicks,
 		}
 	}
 	if status.Has(FlagGap) && status.Round >= p.rewindRound {
-		l.round++
+		l.addWideRound()
 		p.next, p.rewindRound = status.Offset, l.round
 	}
-	p.answeredRound, p.silentTicks = max(p.answeredRound, status.Round), 0
+	l.recordAnswer(p, status.Round)
+	p.silentTicks = 0
 	p.isLeaving, p.isFull = p.isLeaving || status.Has(FlagLeaving), status.Has(FlagFull)
 	if status.Has(FlagPresent) {
 		p.recordSynced(status.Synced, l.end)

@@ -109,7 +109,7 @@ func (l *Leader) countVacancies() int {
 }
 
 func (l *Leader) addPeer(node string) {
-	l.round++
+	l.addWideRound()
 	l.peers = append(l.peers, &peer{node: node, firstRound: l.round, target: l.end})
 }
 

@@ -5,6 +5,7 @@ import "bilberry.dev/bilberry/internal/log/replication/protocol"
 const (
 	windowBytes = 24
 	batchBytes  = 8
+	readPercent = 50
 )
 
 // owner seals the previous epoch, opens the next and leads it, again after each fence.
@@ -93,6 +94,9 @@ func (l *leader) handleTick() bool {
 		if s.drawChance(s.scenario.appendPercent) {
 			l.scheduleStep(s.random.IntN(tickInterval), l.appendFrames)
 		}
+		if s.drawChance(readPercent) {
+			l.scheduleStep(s.random.IntN(tickInterval), l.startRead)
+		}
 		if s.drawChance(s.scenario.shipPercent) || s.healed && s.drawChance(3) {
 			l.shipFrames()
 		}
@@ -133,6 +137,11 @@ func (l *leader) startStoreRequests() {
 	if round, due := l.machine.TakeIndexRead(); due {
 		l.readEpochState(l.epoch, func(state protocol.EpochState, _ []string) { l.machine.CompleteIndexRead(round, state) })
 	}
+}
+
+func (l *leader) startRead() {
+	l.machine.StartNarrowRound()
+	l.performEffects()
 }
 
 func (l *leader) appendFrames() {
