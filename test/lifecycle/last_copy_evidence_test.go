@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/vfs/memfs"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/server/client"
 	"bilberry.dev/bilberry/internal/store/catalog"
@@ -217,9 +219,13 @@ func TestReturningNodeRestoresHistoryThatWasListedAsLost(t *testing.T) {
 
 // takeDownWithVoidRecord kills f.owner after it has logged a transaction that no other node receives.
 func (f *fixture) takeDownWithVoidRecord() (bringBack func()) {
-	links := slices.DeleteFunc(f.ListLinks(f.owner), func(link network.Link) bool {
-		return link.From == "client" || link.To == "client"
-	})
+	var outbound, inbound []network.Link
+	for _, machine := range f.Machines {
+		if machine != f.owner {
+			outbound = append(outbound, network.Link{From: f.owner.ID, To: machine.ID})
+			inbound = append(inbound, network.Link{From: machine.ID, To: f.owner.ID})
+		}
+	}
 	// A write starts only after a replica has answered, so the partition begins while it waits for the write lock.
 	lockHolder := f.connect(f.owner).OpenStream(name)
 	f.requireSuccess(lockHolder.ExecuteBatch(f.ctx, []client.Statement{{SQL: "BEGIN IMMEDIATE"}}))
@@ -227,10 +233,23 @@ func (f *fixture) takeDownWithVoidRecord() (bringBack func()) {
 		return f.connect(f.owner).ExecuteSQL(f.ctx, name, "DELETE FROM items")
 	})
 	time.Sleep(time.Second)
-	unblock, unblockStore := f.Network.Block(links...), f.owner.BlockStore()
+	unblockAnswers, unblockStore := f.Network.Block(inbound...), f.owner.BlockStore()
 	waitForClose := startCall(func() (struct{}, error) { return struct{}{}, lockHolder.Close(f.ctx) })
 	defer func() { _ = waitForClose() }() // The owner may be down before it answers.
-	time.Sleep(time.Second)
+	// The record reaches the owner's disk only after another answer, and must then reach no replica.
+	time.Sleep(200 * time.Millisecond)
+	unblock := f.Network.Block(outbound...)
+	var isWritten atomic.Bool
+	f.fileHook.Store(new(fileHook(func(machine *cluster.Machine, call memfs.Call) error {
+		if machine == f.owner && call.Operation == memfs.Sync && strings.HasPrefix(call.Path, cluster.DataDirectory+"/log/") {
+			isWritten.Store(true)
+		}
+		return nil
+	})))
+	unblockAnswers()
+	time.Sleep(800 * time.Millisecond)
+	f.fileHook.Store(nil)
+	require.True(f.t, isWritten.Load(), "the owner has fsynced the record")
 	bringBack = f.takeDown(f.owner)
 	f.Network.ResetConnections(f.owner.ID)
 	unblock()

@@ -41,7 +41,7 @@ func (t *Tenant) newEngineOptions() engine.Options {
 	settings := t.host.Config
 	return engine.Options{
 		Gate:                       commitGate{t},
-		CheckClock:                 t.readReplicaClock,
+		CheckClock:                 t.checkReplicas,
 		FS:                         t.host.FS,
 		Disk:                       t.host.Resources.Disk,
 		Descriptors:                t.host.Resources.Descriptors,
@@ -134,12 +134,9 @@ func (g commitGate) Confirm(ctx context.Context, txid chain.Txid, committed bool
 	return g.newUnconfirmedError(err)
 }
 
-// readReplicaClock waits for an answer of a replica, which shows a pause of this machine's clocks. A recovery
-// may keep a commit that no replica has confirmed, so the commit's own log entry must have the error bound.
-func (t *Tenant) readReplicaClock(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
-	defer cancel()
-	if err := t.host.Leader.ConfirmOwnership(ctx); err != nil {
+// checkReplicas refuses a write before it has any effect, if no log replica answers.
+func (t *Tenant) checkReplicas(ctx context.Context) error {
+	if err := t.host.Leader.WaitForRecentAnswer(ctx, confirmTimeout); err != nil {
 		return t.newUnconfirmedError(err)
 	}
 	return nil

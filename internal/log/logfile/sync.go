@@ -4,15 +4,19 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 )
 
 // Sync writes and fsyncs every frame appended so far, and returns the durable
 // end. After ErrAllocation it may be called again; any other error is permanent.
-func (l *Log) Sync() (uint64, error) {
+func (l *Log) Sync() (uint64, error) { return l.SyncTo(l.End()) }
+
+// SyncTo is Sync for the frames below end, a result of End.
+func (l *Log) SyncTo(end uint64) (uint64, error) {
 	l.syncMutex.Lock()
 	defer l.syncMutex.Unlock()
 	l.mutex.Lock()
-	pending, err := l.tail[l.synced-l.tailStart:], l.err
+	pending, err := l.tail[l.synced-l.tailStart:max(end, l.synced)-l.tailStart], l.err
 	l.mutex.Unlock()
 	for err == nil && len(pending) > 0 {
 		var written int
@@ -31,6 +35,21 @@ func (l *Log) Sync() (uint64, error) {
 	}
 	l.mutex.Unlock()
 	return l.synced, err
+}
+
+// ReplaceFrame gives the frame at offset another payload of the same size. No Sync may have covered it.
+func (l *Log) ReplaceFrame(offset uint64, payload []byte) error {
+	l.syncMutex.Lock()
+	defer l.syncMutex.Unlock()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	frame := appendFrame(nil, offset, payload)
+	if offset < l.synced || offset >= l.endLocked() || measureFrame(l.tail[offset-l.tailStart:]) != len(frame) {
+		return fmt.Errorf("log offset %d has no unsynced frame of %d bytes", offset, len(frame))
+	}
+	l.tail = slices.Clone(l.tail) // Readers may have slices of it.
+	copy(l.tail[offset-l.tailStart:], frame)
+	return nil
 }
 
 // RecordEnd writes the end record without delay, so that it outlasts the process.

@@ -27,8 +27,8 @@ const (
 	// KindDetach states that the tenant's transactions in this stream end at
 	// Head, and that its closed time stays at ClosedTime.
 	KindDetach
-	// KindTimeError states a TimeError that became known at Record.Time, after
-	// the commits that it concerns. It has no tenant. Formats before 3 lack it.
+	// KindTimeError states a TimeError that may have applied since Record.Time, and concerns the commits around it.
+	// Its size does not depend on TimeError.Behind. It has no tenant. Formats before 3 lack it.
 	KindTimeError
 )
 
@@ -66,7 +66,8 @@ func AppendEntry(buffer []byte, entry *Entry) []byte {
 	kind := entry.Kind
 	if kind == KindTimeError {
 		buffer = append(append(buffer, byte(kind|timeErrorFlag)), entry.Tenant[:]...)
-		return chain.AppendUvarints(buffer, uint64(entry.Record.Time), uint64(entry.TimeError.Ahead), uint64(entry.TimeError.Behind))
+		buffer = chain.AppendUvarints(buffer, uint64(entry.Record.Time), uint64(entry.TimeError.Ahead))
+		return appendPaddedUvarint(buffer, uint64(entry.TimeError.Behind))
 	}
 	if entry.Record.HasHashes {
 		kind |= hashesFlag
@@ -105,6 +106,14 @@ func AppendEntry(buffer []byte, entry *Entry) []byte {
 		buffer = binary.AppendUvarint(buffer, uint64(entry.TimeError.Behind))
 	}
 	return buffer
+}
+
+// appendPaddedUvarint encodes value, which is below 2^63, in 9 bytes.
+func appendPaddedUvarint(buffer []byte, value uint64) []byte {
+	for range 8 {
+		buffer, value = append(buffer, byte(value)|0x80), value>>7
+	}
+	return append(buffer, byte(value))
 }
 
 // DecodeEntry decodes payload into entry, reusing its patch slice. The patches alias payload.

@@ -20,6 +20,7 @@ import (
 type Leader interface {
 	File() *logfile.Log
 	Append(payload []byte) (offset, end uint64, err error)
+	AppendCommit(payload []byte, commitTime chain.Time) (offset, end uint64, err error)
 	DurableOffset() uint64
 	WaitDurable(ctx context.Context, offset uint64) error
 	CopyOffsets() map[string]uint64
@@ -151,7 +152,12 @@ func (l *Log) ReleaseReplicas(offset uint64) {
 
 func (l *Log) appendLocked(entry *Entry) (offset, end uint64, err error) {
 	l.buffer = AppendEntry(l.buffer[:0], entry)
-	if offset, end, err = l.Append(l.buffer); err == nil && (entry.Record.Final || entry.Kind == KindTimeError) {
+	if entry.Record.Final {
+		offset, end, err = l.AppendCommit(l.buffer, entry.Record.Time)
+	} else {
+		offset, end, err = l.Append(l.buffer)
+	}
+	if err == nil && (entry.Record.Final || entry.Kind == KindTimeError) {
 		l.loggedLag, l.loggedLagEnd = entry.TimeError.Behind, end
 	}
 	return offset, end, err

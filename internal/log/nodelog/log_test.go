@@ -29,6 +29,10 @@ func (l *localLeader) AreReplicasFull() bool          { return false }
 func (l *localLeader) RetainReplicas(uint64)          {}
 func (l *localLeader) ReleaseReplicas(uint64)         {}
 
+func (l *localLeader) AppendCommit(payload []byte, _ chain.Time) (offset, end uint64, err error) {
+	return l.Append(payload)
+}
+
 func (l *localLeader) WaitDurable(context.Context, uint64) (err error) {
 	l.durable, err = l.Sync()
 	return err

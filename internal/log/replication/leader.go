@@ -45,9 +45,15 @@ type Leader struct {
 
 	stateChanged contextutil.Broadcast
 
+	// groupMutex orders each commit before or after the end of a group. openHeader is nil until the next commit.
+	groupMutex sync.Mutex
+	openHeader *groupHeader
+
 	// These copy the machine's state, so that a commit never takes mutex.
 	durableOffset, confirmedRound *watermark
 	groupEnd                      atomic.Uint64
+	// confirmedAt is when confirmedRound last advanced.
+	confirmedAt atomic.Pointer[time.Time]
 	// lastAppendTime is the input of the pacer, in Unix nanoseconds.
 	lastAppendTime atomic.Int64
 
@@ -148,7 +154,7 @@ func (l *Leader) Stop(cause error) { l.stopWithError(cause) }
 // GetSyncProgress returns the end of the frames that are fsynced on the owner, and whether others wait for that.
 func (l *Leader) GetSyncProgress() (syncedOffset uint64, isPending bool) {
 	syncedOffset = l.CopyOffsets()[l.log.Stream.Node]
-	return syncedOffset, l.Err() == nil && l.file.End() > syncedOffset
+	return syncedOffset, l.Err() == nil && l.groupEnd.Load() > syncedOffset
 }
 
 // Close stops the leader and closes File, which remains readable. It does not seal the epoch.

@@ -31,8 +31,13 @@ func (l *Leader) syncAppendedFrames() {
 		groupPacer.recordGroup(startTime)
 		l.syncReady.Reset()
 		l.syncUrgent.Reset()
-		l.updateMachine(func() { l.machine.RecordAppended(l.file.End()) })
-		end, err := l.file.Sync()
+		end, err := l.closeGroup(l.ctx)
+		if err != nil {
+			l.stopWithError(err)
+			return
+		}
+		l.updateMachine(func() { l.machine.RecordAppended(end) })
+		end, err = l.file.SyncTo(end)
 		if err != nil && !errors.Is(err, logfile.ErrAllocation) {
 			l.stopWithError(fmt.Errorf("fsync the log of %s: %w", l.log, err))
 			return

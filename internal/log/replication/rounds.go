@@ -5,8 +5,23 @@ import (
 	"time"
 )
 
-// widenDelay is how long one member may leave a round unanswered before every member is asked.
-const widenDelay = 2 * time.Millisecond
+const (
+	// widenDelay is how long one member may leave a round unanswered before every member is asked.
+	widenDelay = 2 * time.Millisecond
+	// recentAnswerAge exceeds the time between the rounds of two group commits under load.
+	recentAnswerAge = 20 * time.Millisecond
+)
+
+// WaitForRecentAnswer is ConfirmOwnership, unless a replica has just answered. It proves no ownership.
+// A write that fails here is certain to have no effect, whereas a commit without a replica has an unknown outcome.
+func (l *Leader) WaitForRecentAnswer(ctx context.Context, timeout time.Duration) error {
+	if confirmedAt := l.confirmedAt.Load(); confirmedAt != nil && time.Since(*confirmedAt) < recentAnswerAge {
+		return l.Err()
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return l.ConfirmOwnership(ctx)
+}
 
 // ConfirmOwnership returns nil only if the epoch was not sealed when the call started.
 func (l *Leader) ConfirmOwnership(ctx context.Context) error {
@@ -36,6 +51,7 @@ func (l *Leader) publishConfirmedRound() {
 	if round <= l.confirmedRound.Load().value {
 		return
 	}
+	l.confirmedAt.Store(new(time.Now()))
 	l.confirmedRound.advanceTo(round)
 	if l.awaitedRound > round {
 		l.widenTimer.Reset(widenDelay)
