@@ -225,3 +225,26 @@ func (m *Membership) ProbeSample(ctx context.Context, nodes []string) []Status {
 
 // GetLastProbedTime returns when another node last probed this one.
 func (m *Membership) GetLastProbedTime() time.Time { return *m.lastProbedAt.Load() }
+
+// ShareProbes is ProbeSample with probes that its callers share for WatchInterval. It does not wait longer for a node.
+func (m *Membership) ShareProbes(ctx context.Context, nodes []string) []Status {
+	statuses := make([]Status, len(nodes))
+	var group sync.WaitGroup
+	for index, node := range nodes {
+		group.Go(func() {
+			if time.Since(m.GetMember(node).ProbedAt) >= WatchInterval {
+				select {
+				case <-m.StartSharedProbe(node):
+				case <-time.After(WatchInterval - m.GetUnansweredDuration(node)):
+				case <-ctx.Done():
+				}
+			}
+			// A node that is only slow keeps its last answer for ProbeTimeout.
+			if known := m.GetMember(node); known.ProbeErr == nil && time.Since(known.ProbedAt) < ProbeTimeout {
+				statuses[index] = known.Status
+			}
+		})
+	}
+	group.Wait()
+	return statuses
+}

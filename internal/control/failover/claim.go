@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,6 +18,7 @@ import (
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/store/register"
 )
 
 // ClaimMethod asks a node to take over a tenant whose stream is abandoned. It
@@ -51,7 +53,9 @@ type Peers interface {
 
 // Placer is what a Reassigner needs of placement.Policy.
 type Placer interface {
-	ChooseClaimer(ctx context.Context, tenant chain.TenantID, preferred string, excluded []string) (cluster.Record, error)
+	ChooseClaimer(
+		ctx context.Context, tenant chain.TenantID, preferred string, excluded []string, sharesProbes bool,
+	) (cluster.Record, error)
 }
 
 // Reassigner asks nodes to claim the tenants of abandoned streams, and remembers which have.
@@ -60,6 +64,7 @@ type Reassigner struct {
 	members  Peers
 	placer   Placer
 	claimers claimerTable
+	queues   sync.Map // chain.StreamID to *claimQueue
 }
 
 // NewReassigner returns a Reassigner that knows no claimer.
@@ -70,6 +75,7 @@ func NewReassigner(store objectstore.Store, members Peers, placer Placer) *Reass
 // HandlePeers answers the Reassigners of other nodes.
 func (r *Reassigner) HandlePeers(server *peer.Server) {
 	listClaimersMethod.Handle(server, r.claimers.listClaimers)
+	awaitClaimsMethod.Handle(server, r.answerWaitingNode)
 }
 
 // ClaimDamagedTenant gives an owner to a result of ownership.ListUnclaimedTenants, even if its database cannot be restored.
@@ -108,11 +114,27 @@ func (r *Reassigner) ReassignTenant(ctx context.Context, request ClaimRequest) e
 		}
 		standby = current.Manifest.Standby
 	}
+	return r.sendClaim(ctx, request, standby, false)
+}
+
+// reassignUnclaimed is ReassignTenant for a tenant that probably names the request's stream. One copy of its
+// manifest then suffices, since it only suggests the standby: the claimer reads and verifies the manifest.
+func (r *Reassigner) reassignUnclaimed(ctx context.Context, request ClaimRequest, sharesProbes bool) error {
+	if object, err := r.store.Get(ctx, register.CopyKeys(catalog.ManifestKey(request.Tenant))[0]); err == nil {
+		hint, err := catalog.DecodeManifestCopy(request.Tenant, object.Data)
+		if err == nil && hint.Manifest.Owner.Stream == request.Stream {
+			return r.sendClaim(ctx, request, hint.Manifest.Standby, sharesProbes)
+		}
+	}
+	return r.ReassignTenant(ctx, request)
+}
+
+func (r *Reassigner) sendClaim(ctx context.Context, request ClaimRequest, standby string, sharesProbes bool) error {
 	// A node can accept tenants and still fail to store this one, so a failed claim tries another node.
 	var failedNodes []string
 	var claimErr error
 	for range placement.SampleSize {
-		target, err := r.placer.ChooseClaimer(ctx, request.Tenant, standby, failedNodes)
+		target, err := r.placer.ChooseClaimer(ctx, request.Tenant, standby, failedNodes, sharesProbes)
 		if err != nil {
 			return cmp.Or(claimErr, err)
 		}

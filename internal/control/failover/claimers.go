@@ -3,21 +3,41 @@ package failover
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/peer"
+	"bilberry.dev/bilberry/internal/log/stream"
 )
 
-// listClaimersMethod asks a log replica of the named node where it has sent that node's tenants.
+// awaitClaimsMethod tells a log replica of a failed node which tenants have waiting requests, and asks for their claimers.
 // Every node may wait for them, and polling their manifests would overload the store.
+const awaitClaimsMethod peer.Method[awaitRequest, awaitResponse] = "await_claims"
+
+type awaitRequest struct {
+	Node    string           `json:"node"`
+	Tenants []chain.TenantID `json:"tenants,omitempty"`
+}
+
+type awaitResponse struct {
+	Claimers claimers `json:"claimers,omitempty"`
+	// RemainingCount is the number of claims that the replica has queued or is running.
+	RemainingCount int `json:"remaining,omitempty"`
+}
+
+// listClaimersMethod is the awaitClaimsMethod of format 4. It returns every recent claimer of the named node.
 const listClaimersMethod peer.Method[string, claimers] = "list_claimers"
 
 const (
 	claimerLifetime     = 10 * time.Second
 	claimerPollInterval = 100 * time.Millisecond
+	// outdatedReplicaTimeout is how long a node may be silent before its last known replicas should be failing it over.
+	outdatedReplicaTimeout = 5 * time.Second
 )
 
 // claimers maps tenants to the nodes that have claimed them.
@@ -32,6 +52,11 @@ type claimerTable struct {
 type failedNode struct {
 	claimers claimers
 	polledAt time.Time
+	// awaited holds the tenants that have been looked for since polledAt.
+	awaited map[chain.TenantID]bool
+	// hasCurrentReplicas is set once a replica has stated that it fails the node over, or the index is being read.
+	hasCurrentReplicas bool
+	indexedReplicas    []string
 }
 
 // updateNode calls update, under the mutex, with the entry of node. An entry lasts for claimerLifetime.
@@ -39,7 +64,7 @@ func (t *claimerTable) updateNode(node string, update func(*failedNode)) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.byNode[node] == nil {
-		t.byNode[node] = &failedNode{claimers: claimers{}}
+		t.byNode[node] = &failedNode{claimers: claimers{}, awaited: map[chain.TenantID]bool{}}
 		time.AfterFunc(claimerLifetime, func() {
 			t.mutex.Lock()
 			defer t.mutex.Unlock()
@@ -58,25 +83,101 @@ func (t *claimerTable) listClaimers(_ context.Context, node string) (result clai
 	return result, nil
 }
 
+// addQueue lets waiting requests promote the tenants of queue, until the result is called.
+func (r *Reassigner) addQueue(id chain.StreamID, queue *claimQueue) (remove func()) {
+	r.queues.Store(id, queue)
+	return func() { r.queues.Delete(id) }
+}
+
+func (r *Reassigner) answerWaitingNode(_ context.Context, request awaitRequest) (response awaitResponse, _ error) {
+	for id, queue := range r.queues.Range {
+		if id.(chain.StreamID).Node == request.Node {
+			response.RemainingCount += queue.(*claimQueue).promoteTenants(request.Tenants)
+		}
+	}
+	response.Claimers = claimers{}
+	r.claimers.updateNode(request.Node, func(failed *failedNode) {
+		for _, tenant := range request.Tenants {
+			if claimer, found := failed.claimers[tenant]; found {
+				response.Claimers[tenant] = claimer
+			}
+		}
+	})
+	return response, nil
+}
+
 // FindClaimer returns the node that is known to have claimed tenant from node. It does not block.
-// If there is none, it asks the log replicas of node for the next call.
+// If there is none, it asks the log replicas of node to claim tenant first, and to name the claimer for a later call.
 func (r *Reassigner) FindClaimer(node string, tenant chain.TenantID) (claimer peer.Address, found bool) {
 	r.claimers.updateNode(node, func(failed *failedNode) {
-		if claimer, found = failed.claimers[tenant]; !found && time.Since(failed.polledAt) >= claimerPollInterval {
-			failed.polledAt = time.Now()
-			r.startClaimerPolls(node)
+		if claimer, found = failed.claimers[tenant]; found {
+			return
+		}
+		if failed.awaited[tenant] = true; time.Since(failed.polledAt) < claimerPollInterval {
+			return
+		}
+		request := awaitRequest{Node: node, Tenants: slices.Collect(maps.Keys(failed.awaited))}
+		failed.polledAt = time.Now()
+		clear(failed.awaited)
+		for _, replica := range r.listReplicasLocked(node, failed) {
+			go r.pollReplica(replica, request)
 		}
 	})
 	return claimer, found
 }
 
-func (r *Reassigner) startClaimerPolls(node string) {
-	for _, replica := range r.members.GetMember(node).LastReady.Replicas {
-		go func() {
-			ctx, cancel := context.WithTimeout(context.Background(), cluster.ProbeTimeout)
-			defer cancel()
-			listed, _ := cluster.Call(ctx, r.members, replica, listClaimersMethod, node) // The manifests are read later.
-			r.claimers.addClaimers(node, listed)
-		}()
+// listReplicasLocked starts a read of the stream index if no probe has shown the replicas, or those do nothing.
+func (r *Reassigner) listReplicasLocked(node string, failed *failedNode) []string {
+	known := r.members.GetMember(node)
+	timeout := outdatedReplicaTimeout
+	if len(known.LastReady.Replicas) == 0 {
+		timeout = cluster.ProbeTimeout
+	}
+	if !failed.hasCurrentReplicas && !known.UnansweredSince.IsZero() && time.Since(known.UnansweredSince) >= timeout {
+		failed.hasCurrentReplicas = true
+		go r.readReplicas(node)
+	}
+	if failed.indexedReplicas != nil {
+		return failed.indexedReplicas
+	}
+	return known.LastReady.Replicas
+}
+
+func (r *Reassigner) readReplicas(node string) {
+	ctx, cancel := context.WithTimeout(context.Background(), claimerLifetime)
+	defer cancel()
+	// After an error the waiting requests still read their manifests.
+	if record, err := r.members.GetRecord(ctx, node); err == nil {
+		index, _ := stream.ReadIndex(ctx, r.store, record.Stream())
+		r.claimers.updateNode(node, func(failed *failedNode) { failed.indexedReplicas = index.Replicas })
+	}
+}
+
+func (r *Reassigner) pollReplica(replica string, request awaitRequest) {
+	ctx, cancel := context.WithTimeout(context.Background(), cluster.ProbeTimeout)
+	defer cancel()
+	// After an error the waiting requests still read their manifests.
+	var response awaitResponse
+	if record := r.members.GetMember(replica).Record; record.MaxFormat == formatgate.MinPeerFormat {
+		response.Claimers, _ = cluster.Call(ctx, r.members, replica, listClaimersMethod, request.Node)
+	} else {
+		response, _ = cluster.Call(ctx, r.members, replica, awaitClaimsMethod, request)
+	}
+	r.claimers.updateNode(request.Node, func(failed *failedNode) {
+		maps.Copy(failed.claimers, response.Claimers)
+		failed.hasCurrentReplicas = failed.hasCurrentReplicas || response.RemainingCount > 0
+	})
+}
+
+// waitForReplica returns once replica ends no further claim of the tenants of node. Two nodes would repeat each other's.
+func (r *Reassigner) waitForReplica(ctx context.Context, replica, node string) {
+	for previousCount := 0; ; contextutil.Sleep(ctx, secondaryClaimDelay) {
+		callCtx, cancel := context.WithTimeout(ctx, cluster.ProbeTimeout)
+		response, _ := cluster.Call(callCtx, r.members, replica, awaitClaimsMethod, awaitRequest{Node: node})
+		cancel()
+		if response.RemainingCount == 0 || response.RemainingCount == previousCount {
+			return
+		}
+		previousCount = response.RemainingCount
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
-	"golang.org/x/sync/errgroup"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
@@ -25,7 +24,11 @@ import (
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
-const claimConcurrency = 256
+const (
+	claimConcurrency = 256
+	// maxFailoverDuration is how long a silent node counts as being failed over. A zone of 333,000 tenants takes 5 minutes.
+	maxFailoverDuration = 10 * time.Minute
+)
 
 var errPacksRemain = errors.New("packs are still referenced")
 
@@ -95,27 +98,46 @@ func retryUntilDone(ctx context.Context, id chain.StreamID, step func(context.Co
 
 func (c *Coordinator) reassignTenants(ctx context.Context, id chain.StreamID) error {
 	// A claim does nothing while the index is rolled back, and that index may lack tenants. This read repairs it.
-	if _, err := stream.ReadAbandonedIndex(ctx, c.Store, id); err != nil && !stream.IsIndexLost(err) {
+	index, err := stream.ReadAbandonedIndex(ctx, c.Store, id)
+	if err != nil && !stream.IsIndexLost(err) {
 		return err
 	}
 	tenants, err := ownership.ListStreamTenants(ctx, c.Store, id)
 	if err != nil {
 		return err
 	}
-	var group errgroup.Group
-	group.SetLimit(claimConcurrency)
-	for _, tenant := range tenants {
-		group.Go(func() error {
-			err := c.Reassigner.ReassignTenant(ctx, ClaimRequest{Tenant: tenant, Stream: id})
-			if failure.IsDamage(err) || errors.Is(err, objectstore.ErrNotFound) {
-				c.ownerless.addTenant(ctx, c.Store, tenant, id)
-			} else if err == nil {
-				c.ownerless.removeTenant(tenant, id)
-			}
-			return err
-		})
+	reassign, self := c.Reassigner.ReassignTenant, c.Members.Self().Node
+	if len(index.Replicas) > 0 && index.Replicas[0] == self {
+		reassign = func(ctx context.Context, request ClaimRequest) error {
+			return c.Reassigner.reassignUnclaimed(ctx, request, len(tenants) > idleBurst)
+		}
+	} else if len(index.Replicas) > 0 && len(tenants) > idleBurst {
+		c.Reassigner.waitForReplica(ctx, index.Replicas[0], id.Node)
 	}
-	return group.Wait()
+	queue := newClaimQueue(tenants, index)
+	queue.countSilentNodes = c.countSilentNodes
+	queue.claim = func(tenant chain.TenantID) error {
+		err := reassign(ctx, ClaimRequest{Tenant: tenant, Stream: id})
+		if failure.IsDamage(err) || errors.Is(err, objectstore.ErrNotFound) {
+			c.ownerless.addTenant(ctx, c.Store, tenant, id)
+		} else if err == nil {
+			c.ownerless.removeTenant(tenant, id)
+		}
+		return err
+	}
+	defer c.Reassigner.addQueue(id, queue)()
+	return queue.runClaims(ctx)
+}
+
+// countSilentNodes counts the nodes that have recently stopped answering. The choice of claimers probes them all.
+func (c *Coordinator) countSilentNodes() (count int) {
+	for _, node := range c.Members.ListKnownNodes() {
+		silence := c.Members.GetUnansweredDuration(node)
+		if silence > cluster.ProbeTimeout && silence < maxFailoverDuration {
+			count++
+		}
+	}
+	return count
 }
 
 func (c *Coordinator) forwardRanges(ctx context.Context, id chain.StreamID) error {

@@ -38,6 +38,7 @@ type Members interface {
 	GetMember(node string) cluster.Member
 	IsKnownAbsent(node string) bool
 	ProbeSample(ctx context.Context, nodes []string) []cluster.Status
+	ShareProbes(ctx context.Context, nodes []string) []cluster.Status
 }
 
 // Policy is safe for concurrent use.
@@ -60,8 +61,9 @@ func (p *Policy) PlaceTenant(ctx context.Context, excluded ...string) (cluster.R
 
 // ChooseClaimer chooses the next owner of a failed node's tenant. After preferred, the
 // candidates are in rendezvous order, so nodes that decide independently tend to agree.
+// sharesProbes suits many choices at once: it compares older loads, and passes over a silent node sooner.
 func (p *Policy) ChooseClaimer(
-	ctx context.Context, tenant chain.TenantID, preferred string, excluded []string,
+	ctx context.Context, tenant chain.TenantID, preferred string, excluded []string, sharesProbes bool,
 ) (cluster.Record, error) {
 	if preferred != "" {
 		record, err := p.chooseNode(ctx, []string{preferred}, excluded)
@@ -74,6 +76,14 @@ func (p *Policy) ChooseClaimer(
 	candidates := slices.SortedFunc(slices.Values(p.members.ListActiveNodes()), func(a, b string) int {
 		return cmp.Compare(xxh3.HashStringSeed(a, seed), xxh3.HashStringSeed(b, seed))
 	})
+	if sharesProbes {
+		present, _ := p.splitByPresence(slices.DeleteFunc(slices.Clone(candidates), func(node string) bool {
+			return slices.Contains(excluded, node)
+		}))
+		if best := findBestOwner(ctx, present, p.members.ShareProbes); best != nil && best.IsHealthy() {
+			return best.Record, nil
+		}
+	}
 	return p.chooseNode(ctx, candidates, excluded)
 }
 
@@ -82,9 +92,9 @@ func (p *Policy) ChooseClaimer(
 func (p *Policy) chooseNode(ctx context.Context, candidates, excluded []string) (cluster.Record, error) {
 	candidates = slices.DeleteFunc(candidates, func(node string) bool { return slices.Contains(excluded, node) })
 	present, absent := p.splitByPresence(candidates)
-	best := p.findBestOwner(ctx, present)
+	best := findBestOwner(ctx, present, p.members.ProbeSample)
 	if best == nil {
-		best = p.findBestOwner(ctx, absent) // The return of a node may not have been announced yet.
+		best = findBestOwner(ctx, absent, p.members.ProbeSample) // The return of a node may not have been announced yet.
 	}
 	if best != nil {
 		return best.Record, nil
@@ -104,10 +114,12 @@ func (p *Policy) splitByPresence(nodes []string) (present, absent []string) {
 	return present, absent
 }
 
-func (p *Policy) findBestOwner(ctx context.Context, candidates []string) (best *cluster.Status) {
+func findBestOwner(
+	ctx context.Context, candidates []string, probe func(context.Context, []string) []cluster.Status,
+) (best *cluster.Status) {
 	probedCount := 0
 	for sample := range slices.Chunk(candidates, SampleSize) {
-		for _, status := range p.members.ProbeSample(ctx, sample) {
+		for _, status := range probe(ctx, sample) {
 			if status.AcceptsTenants() && (best == nil || isBetterOwner(status, *best)) {
 				best = &status
 			}
