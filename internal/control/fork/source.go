@@ -126,6 +126,23 @@ func (s *Service) PinIfMissing(ctx context.Context, current *manifest.Manifest) 
 	return err
 }
 
+// ConfirmPin returns nil once no rollback of its source's manifest can remove the pin of the fork of current, or once
+// that pin is unnecessary or impossible. sourceOwner, if not empty, is asked first, which saves reading the manifest.
+func (s *Service) ConfirmPin(ctx context.Context, current *manifest.Manifest, sourceOwner string) error {
+	if !current.DependsOnSource() {
+		return nil
+	}
+	if sourceOwner != "" && s.pinParent(ctx, current.Tenant, current.Generations[0], sourceOwner) == nil {
+		return nil
+	}
+	err := s.PinIfMissing(ctx, current)
+	if failure.CodeOf(err) == failure.PointExpired {
+		slog.Error("the source of a fork has lost its pin, and its point has expired", "tenant", current.Name, "error", err)
+		return nil
+	}
+	return err
+}
+
 // ShareBaseIfDeleted spares a deleted fork the rest of its hydration, and its snapshot. After an error it gets both.
 func (s *Service) ShareBaseIfDeleted(ctx context.Context, fork *backup.Tenant, isHydrated bool) {
 	current := fork.Manifest()

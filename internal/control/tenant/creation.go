@@ -57,7 +57,7 @@ func (m *Manager) Create(ctx context.Context, name string, options adminapi.Crea
 
 func createFromFile(ctx context.Context, file *temporaryFile, name, reason string, pageSize int, doubleQuotedStrings bool) (*Tenant, error) {
 	shared := file.host
-	task := &creation{name: nameRequest{Name: name, MayReuse: true}}
+	task := &creation{name: nameRequest{Name: name, MayReuse: true}, hasOwnData: reason == manifest.ReasonImport}
 	task.install = func(ctx context.Context, local *localCopy, request *backup.CreateRequest) (err error) {
 		request.Reason, request.PageSize, request.RefusesDoubleQuotedStrings = reason, pageSize, !doubleQuotedStrings
 		request.Owner.Start, err = local.Install(ctx, file.path, 0, shared.Clock.Now())
@@ -90,6 +90,10 @@ func checkNameIsFree(ctx context.Context, shared *host, request nameRequest) err
 // last, so that recovery finds, and finishes or removes, an interrupted creation.
 type creation struct {
 	name nameRequest
+	// hasOwnData is set for an import, which no recovery may delete once it is acknowledged.
+	hasOwnData bool
+	// sourceOwner is the node that owns the source of a fork.
+	sourceOwner string
 	// install puts the database in the tenant's directory, and describes it in the request.
 	install func(context.Context, *localCopy, *backup.CreateRequest) error
 	// pin, if not nil, pins a fork's point. It runs from the check of the name until the name is bound.
@@ -97,14 +101,17 @@ type creation struct {
 	// checkBase, which install may set, reads the indexes of a sparse fork's base beside the writes of its manifest.
 	checkBase func(context.Context) error
 
-	executor *executor
-	request  backup.CreateRequest
-	pinning  errgroup.Group
-	checking errgroup.Group
-	tenant   *Tenant
+	// answersEarly lets the reply follow two rounds of writes. See journal/two-round-creation.md.
+	answersEarly bool
+	executor     *executor
+	request      backup.CreateRequest
+	pinning      errgroup.Group
+	checking     errgroup.Group
+	tenant       *Tenant
 }
 
 func (c *creation) createTenant(ctx context.Context, shared *host) (*Tenant, error) {
+	c.answersEarly = !c.hasOwnData && shared.isUpgraded()
 	c.request = backup.CreateRequest{
 		Tenant: directory.NewTenantID(c.name.Name), Name: c.name.Name,
 		Owner: manifest.Ownership{Stream: shared.Stream.ID(), Epoch: firstOwnershipEpoch},
@@ -222,6 +229,12 @@ func (c *creation) bindName(ctx context.Context, store objectstore.Store, name s
 // recordName precedes the reply. Recovery deletes a tenant whose name is pending and taken, and without its holder
 // a name that loses its binding is free.
 func (c *creation) recordName(ctx context.Context) error {
+	if c.answersEarly {
+		c.tenant.startCompletion(*c.request.PendingName, c.sourceOwner)
+		// Until the holder is stored, these entries keep the name taken if its binding is lost.
+		c.tenant.host.Membership.Directory.WaitUntilRegistered(ctx, c.tenant.id)
+		return nil
+	}
 	holderErr, err := clearPendingName(ctx, c.tenant, *c.request.PendingName)
 	if errors.Is(holderErr, objectstore.ErrPreconditionFailed) {
 		holderErr = recordHolder(ctx, c.tenant) // The write was torn, or met a delayed one.

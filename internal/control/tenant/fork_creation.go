@@ -29,7 +29,7 @@ func (m *Manager) Fork(ctx context.Context, request fork.Request) (*Tenant, chai
 	task := &forkTask{host: shared, request: request, plan: plan}
 	task.creation = creation{
 		name:    nameRequest{Name: request.Name, MayReuse: request.MayReuseName, Creator: request.Creator},
-		install: task.installBase, pin: plan.PinBase,
+		install: task.installBase, pin: plan.PinBase, sourceOwner: request.Source.Owner,
 	}
 	created, err := task.creation.createTenant(ctx, shared)
 	if failure.IsDamage(err) {

@@ -55,6 +55,11 @@ func (n nameBinder) recordName(ctx context.Context) error {
 		tenant.host.tasks.Go(func(ctx context.Context) { _ = recordHolder(ctx, tenant) })
 		return nil
 	}
+	if pending.DeletedAt == 0 && n.executor.GetState().Name != lifecycle.NamePending {
+		// The tenant has committed, so it is served whether or not its source can be reached.
+		tenant.startCompletion(*pending, "")
+		return nil
+	}
 	_, err := clearPendingName(ctx, tenant, *pending)
 	return err
 }
@@ -67,7 +72,16 @@ func clearPendingName(ctx context.Context, tenant *Tenant, pending manifest.Pend
 	}
 	var recording errgroup.Group
 	recording.Go(func() error { return recordHolder(context.WithoutCancel(ctx), tenant) })
-	err = action.MarkPartialEffect(tenant.commitChange(func(next *manifest.Manifest) error {
+	err = action.MarkPartialEffect(tenant.commitChange(newPendingNameRemoval(pending, sourcePeriod)))
+	tenant.host.SaveVersions()
+	// The store has decided the name, so unreachable directory nodes refuse nothing.
+	tenant.host.Membership.Directory.WaitUntilRegistered(ctx, tenant.id)
+	return recording.Wait(), err
+}
+
+// newPendingNameRemoval returns the change that ends pending. sourcePeriod is the result of readSourceRetention.
+func newPendingNameRemoval(pending manifest.PendingName, sourcePeriod time.Duration) func(*manifest.Manifest) error {
+	return func(next *manifest.Manifest) error {
 		if next.PendingName == nil || next.PendingName.DeletedAt != pending.DeletedAt {
 			return nil
 		}
@@ -76,11 +90,7 @@ func clearPendingName(ctx context.Context, tenant *Tenant, pending manifest.Pend
 			next.MakePermanent(sourcePeriod) // The lifetime of an undeleted fork may have ended.
 		}
 		return nil
-	}))
-	tenant.host.SaveVersions()
-	// The store has decided the name, so unreachable directory nodes refuse nothing.
-	tenant.host.Membership.Directory.WaitUntilRegistered(ctx, tenant.id)
-	return recording.Wait(), err
+	}
 }
 
 // recordHolder also logs its error.

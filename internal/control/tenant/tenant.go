@@ -40,6 +40,8 @@ type Tenant struct {
 
 	// hasHeldName is set once the name is known to have referred to the tenant, which that of a refused creation never did.
 	hasHeldName atomic.Bool
+	// completionEnded is nil unless startCompletion has been called.
+	completionEnded atomic.Pointer[chan struct{}]
 	// hasLoadBound is set once storeLoadBound has succeeded.
 	hasLoadBound atomic.Bool
 	// previousDeletedAt is the chain.Time that the latest undeletion removed from the manifest.
@@ -85,6 +87,9 @@ func (t *Tenant) Tokens() manifest.Tokens { return t.getBackup().Manifest().Toke
 
 // runTask runs the task that request starts, unless t has been unloaded.
 func (t *Tenant) runTask(ctx context.Context, request lifecycle.EventKind, available action.Handlers) error {
+	if request == lifecycle.MoveRequested || request == lifecycle.DeleteRequested {
+		t.waitForCompletion(ctx)
+	}
 	return t.host.withExecutor(t.id, func(current *executor) error {
 		event := lifecycle.Event{Kind: request}
 		if request == lifecycle.MoveRequested {
