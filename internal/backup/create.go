@@ -11,6 +11,7 @@ import (
 	"bilberry.dev/bilberry/internal/backup/retention"
 	"bilberry.dev/bilberry/internal/backup/scheduler"
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/deletion"
@@ -98,6 +99,9 @@ func (s *Service) commitFirstManifest(
 	m.Generations = []manifest.Generation{first}
 	writer := manifest.Incarnation{OwnershipEpoch: m.Owner.Epoch, StreamEpoch: s.options.Stream.Epoch()}
 	m.SetWriter(writer)
+	if s.AllowsFormat(formatgate.RecordFormat) {
+		return catalog.CreateManifestConcurrently(ctx, s.options.Store, m)
+	}
 	return catalog.CreateManifest(ctx, s.options.Store, m)
 }
 

@@ -67,23 +67,24 @@ func createFromFile(ctx context.Context, file *temporaryFile, name, reason strin
 }
 
 // checkNameIsFree refuses a name early. Binding the name decides.
-func checkNameIsFree(ctx context.Context, shared *host, request nameRequest) error {
+func checkNameIsFree(ctx context.Context, shared *host, request nameRequest) (isUnused bool, _ error) {
 	if err := catalog.ValidateNewName(request.Name); err != nil {
-		return err
+		return false, err
 	}
 	waitForNodes := parallel.Start(func() (isServed bool, err error) {
 		_, isServed, err = shared.Router.FindLiveTenant(ctx, request.Name)
 		return isServed, err
 	})
 	current, err := catalog.ReadManifestOfNewName(ctx, shared.Store, request.Name)
+	isUnused = errors.Is(err, catalog.ErrNameUnused)
 	isTaken := err == nil && !request.mayReplace(current)
 	if failure.CodeOf(err) == failure.TenantNotFound || err == nil && !isTaken {
 		isTaken, err = waitForNodes()
 	}
 	if isTaken {
-		return failure.Errorf(failure.TenantExists, "tenant %q already exists", request.Name)
+		return false, failure.Errorf(failure.TenantExists, "tenant %q already exists", request.Name)
 	}
-	return err
+	return isUnused, err
 }
 
 // creation makes a tenant. The stream learns of it first and the name is bound
@@ -103,6 +104,7 @@ type creation struct {
 
 	// answersEarly lets the reply follow two rounds of writes. See journal/two-round-creation.md.
 	answersEarly bool
+	isNameUnused bool
 	executor     *executor
 	request      backup.CreateRequest
 	pinning      errgroup.Group
@@ -150,8 +152,8 @@ func (c *creation) installFiles(ctx context.Context) error {
 	}
 	isPinning := false
 	preparation, preparationCtx := errgroup.WithContext(ctx)
-	preparation.Go(func() error {
-		err := checkNameIsFree(preparationCtx, shared, c.name)
+	preparation.Go(func() (err error) {
+		c.isNameUnused, err = checkNameIsFree(preparationCtx, shared, c.name)
 		if isPinning = err == nil && c.pin != nil; isPinning {
 			c.pinning.Go(func() error { return c.pin(ctx, local.id) })
 		}
@@ -223,7 +225,13 @@ func (c *creation) markDeleted(context.Context) error {
 
 // bindName applies the rule of checkNameIsFree again, since a tenant may have been created and deleted meanwhile.
 func (c *creation) bindName(ctx context.Context, store objectstore.Store, name string, id chain.TenantID) error {
-	return catalog.BindNewNameAs(ctx, store, name, id, c.name.Creator)
+	if !c.answersEarly || !c.isNameUnused {
+		return catalog.BindNewNameAs(ctx, store, name, id, c.name.Creator)
+	}
+	if isUncontested, err := catalog.BindUnusedName(ctx, store, name, id, c.name.Creator); isUncontested || err != nil {
+		return err
+	}
+	return c.tenant.checkFirstBinding(ctx)
 }
 
 // recordName precedes the reply. Recovery deletes a tenant whose name is pending and taken, and without its holder

@@ -13,6 +13,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/progress"
 	"bilberry.dev/bilberry/internal/control/action"
+	"bilberry.dev/bilberry/internal/control/directory"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/control/transfer"
 	"bilberry.dev/bilberry/internal/format/manifest"
@@ -199,7 +200,11 @@ func (n nameBinder) bindIfStillLive(ctx context.Context, store objectstore.Store
 func (n nameBinder) bindLoadedTenant(ctx context.Context, store objectstore.Store, name string, id chain.TenantID) error {
 	tenant := n.executor.getTenant()
 	if current := tenant.getBackup().Manifest(); current.PendingName != nil || tenant.log.Head() == current.OldestBase() {
-		return catalog.BindNameIfNewest(ctx, store, name, id)
+		err := catalog.BindNameIfNewest(ctx, store, name, id)
+		if err == nil && n.executor.GetState().Name == lifecycle.NamePending {
+			err = tenant.checkFirstBinding(ctx)
+		}
+		return err
 	}
 	return catalog.BindName(ctx, store, name, id)
 }
@@ -214,4 +219,15 @@ func keepNameIfStoreFails(bind bindFunc) bindFunc {
 		}
 		return nil
 	}
+}
+
+// checkFirstBinding is catalog.CheckFirstBinding with the tenants that the directory has for the name.
+func (t *Tenant) checkFirstBinding(ctx context.Context) error {
+	var registered []chain.TenantID
+	for _, entry := range t.host.Membership.Directory.Find(ctx, t.name) {
+		if entry.State == directory.Named {
+			registered = append(registered, entry.Tenant)
+		}
+	}
+	return catalog.CheckFirstBinding(ctx, t.host.Store, t.name, t.id, registered)
 }

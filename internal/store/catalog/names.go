@@ -103,7 +103,7 @@ func resolveHolder(lookUpHolder holderLookup, name string, bindingErr error) (ch
 		err = failure.Errorf(failure.TenantNotFound, "tenant %q does not exist; the deleted tenant id:%s once had that name",
 			name, holder.id)
 	default:
-		err = failure.Errorf(failure.TenantNotFound, "tenant %q does not exist", name)
+		err = failure.Errorf(failure.TenantNotFound, "tenant %q %w", name, ErrNameUnused)
 	}
 	return chain.TenantID{}, err
 }

@@ -31,6 +31,10 @@ type observedCopy struct {
 	damage error
 }
 
+func (c observedCopy) mayBeTornCreation() bool {
+	return errors.Is(c.damage, errTruncated) && !errors.Is(c.damage, errAfterCreation)
+}
+
 // observation is the result of one parallel read of the copies.
 type observation [copyCount]observedCopy
 
@@ -57,7 +61,7 @@ func (o observation) getNewestIndex() int {
 func (o observation) getNewest() record { return o[o.getNewestIndex()].record }
 
 // findDamage returns nil if a copy is valid, and for the states that an interrupted
-// creation can leave: no copy 1, and no copy 0 or a torn first revision.
+// creation can leave: no copy 1, and no copy 0 or a torn first revision. Create can also leave a torn copy 1.
 func (o observation) findDamage(key string) error {
 	if o.getNewest().revision > 0 {
 		return nil
@@ -67,10 +71,10 @@ func (o observation) findDamage(key string) error {
 			return objectstore.ClassifyReadError(formatCopyKey(key, index), current.damage)
 		}
 	}
-	if o[1].condition == copyCorrupt {
+	if o[1].condition == copyCorrupt && (!o[1].mayBeTornCreation() || !isCreatedConcurrently(key)) {
 		return failure.NewCorrupt(formatCopyKey(key, 1), o[1].damage)
 	}
-	if o[0].condition == copyCorrupt && (!errors.Is(o[0].damage, errTruncated) || errors.Is(o[0].damage, errAfterCreation)) {
+	if o[0].condition == copyCorrupt && !o[0].mayBeTornCreation() {
 		return failure.NewCorrupt(formatCopyKey(key, 0), o[0].damage)
 	}
 	return nil

@@ -8,8 +8,8 @@
 //   - when the overwrite of one copy starts, the other has just been read or
 //     confirmed, and holds the last committed value or its successor;
 //   - the highest valid revision is never older than a committed change;
-//   - copies can differ at one revision only after copy 0 was lost, and then
-//     copy 1 holds the committed one.
+//   - copies can differ at one revision only after copy 0 was lost or two calls
+//     of Create have raced, and then copy 1 holds the committed one.
 //
 // Never delete a register that fences a writer: some stores accept If-Match on
 // an absent key, so the fenced writer could create it again.
