@@ -17,6 +17,7 @@ import (
 	"bilberry.dev/bilberry/internal/store/deletion"
 	"bilberry.dev/bilberry/internal/store/garbage"
 	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/store/snapshot"
 )
 
 // CreateRequest describes a new tenant whose database is at Owner.Start. Owner.ClosedTime is its creation time.
@@ -38,6 +39,8 @@ type CreateRequest struct {
 	Ancestors []chain.TenantID
 	// RefusesDoubleQuotedStrings needs format 5.
 	RefusesDoubleQuotedStrings bool
+	// InlinesSnapshot puts a database of one page into the manifest, which saves a round trip. It needs format 5.
+	InlinesSnapshot bool
 }
 
 // AllowsFormat reports whether every node of the cluster reads format.
@@ -89,8 +92,7 @@ func (s *Service) commitFirstManifest(
 			m.Retention = retention.LimitForSharedFork(m.Retention, request.Lifetime)
 		}
 	} else {
-		tenant := &resources.Tenant{Node: s.resources, ID: request.Tenant, Name: request.Name}
-		uploaded, err := generation.Upload(ctx, tenant, first.ID, first.Base, view, "")
+		uploaded, err := s.storeFirstSnapshot(ctx, request, first, view)
 		if err != nil {
 			return nil, err
 		}
@@ -103,6 +105,19 @@ func (s *Service) commitFirstManifest(
 		return catalog.CreateManifestConcurrently(ctx, s.options.Store, m)
 	}
 	return catalog.CreateManifest(ctx, s.options.Store, m)
+}
+
+func (s *Service) storeFirstSnapshot(
+	ctx context.Context, request CreateRequest, first manifest.Generation, view View,
+) (manifest.Snapshot, error) {
+	if !request.InlinesSnapshot {
+		tenant := &resources.Tenant{Node: s.resources, ID: request.Tenant, Name: request.Name}
+		return generation.Upload(ctx, tenant, first.ID, first.Base, view, "")
+	}
+	if err := generation.CheckPosition(view, first.Base); err != nil {
+		return manifest.Snapshot{}, err
+	}
+	return snapshot.EncodeInline(ctx, request.Tenant, view)
 }
 
 // Discard resolves a Create that failed or was interrupted. If its manifest was committed, Discard returns it.

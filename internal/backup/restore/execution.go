@@ -103,7 +103,9 @@ func (e *execution) recordObject(span segmentstore.Span) {
 func (e *execution) getObjects() []Object {
 	objects := make([]Object, 0, len(e.chunks)+len(e.logObjects))
 	for _, chunk := range e.chunks {
-		objects = append(objects, Object{Key: chunk.Key, Kind: manifest.KindSnapshot})
+		if e.generation.Snapshot.Inline == nil {
+			objects = append(objects, Object{Key: chunk.Key, Kind: manifest.KindSnapshot})
+		}
 	}
 	return append(objects, e.logObjects...)
 }
@@ -146,7 +148,8 @@ func (e *execution) runWorker(ctx context.Context, rangeCount int, buffer []byte
 		var fetch errgroup.Group
 		if rangeIndex < len(e.chunks) {
 			fetch.Go(func() (err error) {
-				if chunk, err = snapshot.FetchChunk(ctx, e.store, e.chunks[rangeIndex], buffer); err != nil {
+				chunk, err = snapshot.ReadChunk(ctx, e.store, *e.generation.Snapshot, e.chunks[rangeIndex], buffer)
+				if err != nil {
 					return e.wrapSnapshotError(err)
 				}
 				return nil

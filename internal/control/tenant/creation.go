@@ -61,6 +61,7 @@ func createFromFile(ctx context.Context, file *temporaryFile, name, reason strin
 	task.install = func(ctx context.Context, local *localCopy, request *backup.CreateRequest) (err error) {
 		request.Reason, request.PageSize, request.RefusesDoubleQuotedStrings = reason, pageSize, !doubleQuotedStrings
 		request.Owner.Start, err = local.Install(ctx, file.path, 0, shared.Clock.Now())
+		request.InlinesSnapshot = task.answersEarly && request.Owner.Start.PageCount == 1
 		return err
 	}
 	return task.createTenant(ctx, shared)

@@ -12,4 +12,6 @@ type Snapshot struct {
 	Chunks []chain.ObjectRef `json:"chunks,omitempty"`
 	// ChunkList references the object that lists the chunks of a large snapshot.
 	ChunkList *chain.ObjectRef `json:"chunk_list,omitempty"`
+	// Inline is the only chunk of the snapshot of an empty database, which has no object. It needs format 5.
+	Inline []byte `json:"inline,omitempty"`
 }

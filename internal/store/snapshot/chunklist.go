@@ -15,7 +15,7 @@ import (
 // ListChunks returns the chunks of snapshot in page order.
 func ListChunks(ctx context.Context, store objectstore.Store, snapshot manifest.Snapshot) ([]chain.ObjectRef, error) {
 	if snapshot.ChunkList == nil {
-		return snapshot.Chunks, nil
+		return listDirectChunks(snapshot), nil
 	}
 	data, err := objectstore.GetVerified(ctx, store, *snapshot.ChunkList)
 	if err != nil {
@@ -31,7 +31,7 @@ func ListChunks(ctx context.Context, store objectstore.Store, snapshot manifest.
 // ListObjects returns every object of snapshot: its chunks, then its chunk list if it has one.
 func ListObjects(ctx context.Context, store objectstore.Store, snapshot manifest.Snapshot) ([]chain.ObjectRef, error) {
 	chunks, err := ListChunks(ctx, store, snapshot)
-	if err != nil {
+	if err != nil || snapshot.Inline != nil {
 		return nil, err
 	}
 	objects := append([]chain.ObjectRef(nil), chunks...)

@@ -37,7 +37,7 @@ func OpenIndex(
 			return nil, err
 		}
 		invalidErr = x.decodeList(data)
-	} else if invalidErr = x.setChunks(location.Snapshot.Chunks); invalidErr == nil {
+	} else if invalidErr = x.setChunks(listDirectChunks(location.Snapshot)); invalidErr == nil {
 		var err error
 		if decoded, err = x.readChunks(ctx, store, throttle); err != nil {
 			return nil, err
@@ -62,7 +62,7 @@ func (x *Index) readChunks(ctx context.Context, store objectstore.Store, throttl
 	for index := range x.chunks {
 		group.Go(func() error {
 			chunk, firstPage := &x.chunks[index], uint32(index)*x.Snapshot.ChunkPageCount+1
-			data, err := FetchChunk(ctx, store, chunk.object, nil)
+			data, err := ReadChunk(ctx, store, x.Snapshot, chunk.object, nil)
 			if err != nil {
 				return err
 			}
@@ -133,11 +133,15 @@ func (x *Index) readAdjacent(
 ) error {
 	key, first := x.locateBlock(blockIndexes[0])
 	_, last := x.locateBlock(blockIndexes[len(blockIndexes)-1])
-	buffer := make([]byte, last.offset+last.size-first.offset)
-	err := objectstore.ReadRangeVerified(ctx, store, key, int64(first.offset), buffer, func(data []byte) error {
-		_, err := block.ParseAll(data, block.Pages, x.Tenant)
-		return err
-	})
+	var err error
+	buffer := x.Snapshot.Inline // It is one block.
+	if buffer == nil {
+		buffer = make([]byte, last.offset+last.size-first.offset)
+		err = objectstore.ReadRangeVerified(ctx, store, key, int64(first.offset), buffer, func(data []byte) error {
+			_, err := block.ParseAll(data, block.Pages, x.Tenant)
+			return err
+		})
+	}
 	for _, blockIndex := range blockIndexes {
 		if err != nil {
 			break
