@@ -12,6 +12,7 @@ import (
 	"bilberry.dev/bilberry/internal/backup/repair"
 	"bilberry.dev/bilberry/internal/backup/verify"
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/format/manifest"
 )
 
@@ -22,7 +23,26 @@ const forwardingConcurrency = 16
 
 // Pin keeps the txid of pin, which must be published, restorable for as long as its fork depends on it.
 func (t *Tenant) Pin(ctx context.Context, pin manifest.Pin) error {
-	err := t.runExplicit(ctx, nil, func(ctx context.Context) error { return t.pins.AddPin(ctx, pin) })
+	return t.addPin(ctx, pin, func() {})
+}
+
+// CommitPin is Pin, but may return before the manifest's witness has the pin. A later call of Pin waits for that.
+func (t *Tenant) CommitPin(ctx context.Context, pin manifest.Pin) error {
+	committed, result := contextutil.NewSignal(), make(chan error, 1)
+	// The write outlasts this call. The end of the tenant's tasks cancels it.
+	go func() { result <- t.addPin(context.WithoutCancel(ctx), pin, committed.Notify) }()
+	select {
+	case <-committed:
+		return nil
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (t *Tenant) addPin(ctx context.Context, pin manifest.Pin, onCommit func()) error {
+	err := t.runExplicit(ctx, nil, func(ctx context.Context) error { return t.pins.AddPin(ctx, pin, onCommit) })
 	if m := t.Manifest(); err == nil && pin.Txid > m.Compacted.Txid {
 		// A reader fetches the manifests of a chain of forks at once, but their tails one after another.
 		if m.DependsOnSource() || len(t.service.options.Stream.Tail(m.Tenant).Pieces) >= longTailPieceCount {

@@ -96,6 +96,13 @@ func (c *Committer) NewNotOwnerError() error {
 // returns failure.NotOwner once the manifest names another owner. After a store
 // error the change may still take effect, until the next Update succeeds.
 func (c *Committer) Update(ctx context.Context, change func(*manifest.Manifest) error) error {
+	return c.UpdateAndReport(ctx, change, func(*manifest.Manifest) {})
+}
+
+// UpdateAndReport is Update with the onCommit of catalog.SwapManifestAndReport. A success need not have called it.
+func (c *Committer) UpdateAndReport(
+	ctx context.Context, change func(*manifest.Manifest) error, onCommit func(*manifest.Manifest),
+) error {
 	return c.lock.Run(ctx, func() error {
 		var attempted []byte
 		for attempt := 1; ; attempt++ {
@@ -114,7 +121,7 @@ func (c *Committer) Update(ctx context.Context, change func(*manifest.Manifest) 
 			if attempted, err = manifest.Encode(next); err != nil {
 				return err
 			}
-			err = c.swapManifest(ctx, next)
+			err = c.swapManifest(ctx, next, onCommit)
 			if canRetry := errors.Is(err, register.ErrConflict) || failure.IsDamage(err); !canRetry || attempt == maxAttempts {
 				return err
 			}
@@ -184,13 +191,13 @@ func (c *Committer) prepareChange(change func(*manifest.Manifest) error) (*manif
 	return next, nil
 }
 
-func (c *Committer) swapManifest(ctx context.Context, next *manifest.Manifest) error {
+func (c *Committer) swapManifest(ctx context.Context, next *manifest.Manifest, onCommit func(*manifest.Manifest)) error {
 	previous := c.current.Load()
 	if stored := c.prepared.Swap(nil); stored != nil && stored.Revision == previous.Revision &&
 		bytes.Equal(stored.Data, previous.Data) {
 		previous = stored
 	}
-	committed, err := catalog.SwapManifest(ctx, c.tenant.Store, previous, next)
+	committed, err := catalog.SwapManifestAndReport(ctx, c.tenant.Store, previous, next, onCommit)
 	if err != nil {
 		c.unresolved.Store(next)
 		c.observer.OnUnresolvedSwap()

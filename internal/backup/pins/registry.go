@@ -3,6 +3,7 @@ package pins
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -34,7 +35,7 @@ type Registry struct {
 	NodeRetention time.Duration
 	Notifier      SourceNotifier
 
-	// requested has a *manifest.Pin key for each running call of Pin.
+	// requested maps the *manifest.Pin of each running call of AddPin to its onCommit.
 	requested sync.Map
 	// lastCheck is the chain.Time at which the last completed ReleasePins began.
 	lastCheck atomic.Int64
@@ -42,21 +43,40 @@ type Registry struct {
 	isCheckRequested atomic.Bool
 }
 
+// errPinned ends an Update whose pin an earlier one has written.
+var errPinned = errors.New("the manifest has the pin")
+
 // AddPin keeps the txid of pin, which must be published, restorable for its fork. It is idempotent.
-func (r *Registry) AddPin(ctx context.Context, pin manifest.Pin) error {
+// It may call onCommit once both copies of the manifest have the pin, and returns once the witness has it too.
+func (r *Registry) AddPin(ctx context.Context, pin manifest.Pin, onCommit func()) error {
+	if r.Committer.Manifest().HasPin(pin.Fork, pin.Txid) {
+		return nil
+	}
 	pin.CreatedAt = r.Tenant.Clock.Now()
-	r.requested.Store(&pin, nil)
+	r.requested.Store(&pin, onCommit)
 	defer r.requested.Delete(&pin)
-	return r.Committer.Update(ctx, func(m *manifest.Manifest) error {
+	err := r.Committer.UpdateAndReport(ctx, func(m *manifest.Manifest) error {
 		if m.HasPin(pin.Fork, pin.Txid) {
-			return nil
+			return errPinned
 		}
 		if m.IsBeforeHistory(pin.Txid) {
 			return newExpiredError(m, pin.Txid)
 		}
 		r.addRequestedPins(m)
 		return nil
-	})
+	}, r.reportCommittedPins)
+	if errors.Is(err, errPinned) {
+		return nil
+	}
+	return err
+}
+
+func (r *Registry) reportCommittedPins(m *manifest.Manifest) {
+	for key, onCommit := range r.requested.Range {
+		if pin := key.(*manifest.Pin); m.HasPin(pin.Fork, pin.Txid) {
+			onCommit.(func())()
+		}
+	}
 }
 
 func newExpiredError(m *manifest.Manifest, txid chain.Txid) error {

@@ -24,6 +24,8 @@ const (
 	maxSharedDepth = 128
 	// maxPinCount keeps a manifest under 1 MB.
 	maxPinCount = 5000
+	// minRemainingRetention is the time that a fork's next owner has to repeat a pin that the store has rolled back.
+	minRemainingRetention = 12 * time.Hour
 )
 
 // Request describes a new fork.
@@ -89,13 +91,24 @@ func (p *Plan) isShared() bool {
 	return lifetime > 0 && lifetime <= maxSharedLifetime && len(p.listAncestors()) < maxSharedDepth && !p.IsPointLost()
 }
 
+// IsFarFromExpiry reports whether the source would retain the point for minRemainingRetention without a pin.
+func (p *Plan) IsFarFromExpiry(now chain.Time) bool {
+	source, position := p.Base.Manifest, p.Base.Position
+	remaining := source.Retention.Period
+	if position.Txid < max(source.Compacted.Txid, source.Owner.Start.Txid, p.Base.Tail.Head.Txid) {
+		remaining -= max(0, time.Duration(now-position.Time)) // The latest state does not age.
+	}
+	return !source.IsDeleted() && remaining >= minRemainingRetention
+}
+
 // PinBase has the source keep the point for fork, and enters fork in the source's listing.
-func (p *Plan) PinBase(ctx context.Context, fork chain.TenantID) error {
+// After a call with skipsWitness, the fork needs Service.ConfirmPin.
+func (p *Plan) PinBase(ctx context.Context, fork chain.TenantID, skipsWitness bool) error {
 	entry := catalog.ForkEntry{Source: p.request.Source.ID, Fork: fork, Name: p.request.Name, TokenID: p.origin.Creator.TokenID}
-	base := manifest.Generation{Parent: &p.Base.Parent, IsShared: p.isShared()}
+	pin := pinRequest{Fork: fork, IsShared: p.isShared(), SkipsWitness: skipsWitness}
 	var writes errgroup.Group
 	writes.Go(func() error { return entry.Write(ctx, p.service.Owners.Store) })
-	return cmp.Or(p.service.pinParent(ctx, fork, base, p.request.Source.Owner), writes.Wait())
+	return cmp.Or(p.service.requestPin(ctx, pin, p.Base.Parent, p.request.Source.Owner), writes.Wait())
 }
 
 // DescribeFork sets the fields of request that follow from the source.

@@ -73,24 +73,32 @@ type pinRequest struct {
 	Tenant, Fork chain.TenantID
 	Position     chain.Position
 	IsShared     bool
+	// SkipsWitness lets the answer precede the witness of the pin.
+	SkipsWitness bool `json:",omitempty"`
 }
 
 // pinParent pins the point of the first generation of fork in its source. owner is Reference.Owner.
 func (s *Service) pinParent(ctx context.Context, fork chain.TenantID, first manifest.Generation, owner string) error {
-	parent := first.Parent
+	return s.requestPin(ctx, pinRequest{Fork: fork, IsShared: first.IsShared}, *first.Parent, owner)
+}
+
+func (s *Service) requestPin(ctx context.Context, request pinRequest, parent manifest.Parent, owner string) error {
 	source := ownercall.Reference{Name: parent.TenantName, ID: parent.Tenant, Owner: owner}
-	position := chain.Position{Txid: parent.Txid, Checksum: parent.Checksum}
-	_, err := ownercall.Call(ctx, s.Owners, source, pinMethod, pinRequest{parent.Tenant, fork, position, first.IsShared})
+	request.Tenant, request.Position = parent.Tenant, chain.Position{Txid: parent.Txid, Checksum: parent.Checksum}
+	_, err := ownercall.Call(ctx, s.Owners, source, pinMethod, request)
 	return err
 }
 
 func (load Loader) pinPoint(ctx context.Context, request pinRequest) (struct{}, error) {
 	tenant, err := load(ctx, request.Tenant)
-	if err == nil {
-		pin := manifest.Pin{Fork: request.Fork, Txid: request.Position.Txid, IsShared: request.IsShared}
-		err = tenant.GetBackup().Pin(ctx, pin)
+	if err != nil {
+		return struct{}{}, err
 	}
-	return struct{}{}, err
+	pin := manifest.Pin{Fork: request.Fork, Txid: request.Position.Txid, IsShared: request.IsShared}
+	if request.SkipsWitness {
+		return struct{}{}, tenant.GetBackup().CommitPin(ctx, pin)
+	}
+	return struct{}{}, tenant.GetBackup().Pin(ctx, pin)
 }
 
 // RenewPin pins the source of a loaded fork, because an earlier release finishes an interrupted fork without

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -57,7 +58,7 @@ func (m *Manager) Create(ctx context.Context, name string, options adminapi.Crea
 
 func createFromFile(ctx context.Context, file *temporaryFile, name, reason string, pageSize int, doubleQuotedStrings bool) (*Tenant, error) {
 	shared := file.host
-	task := &creation{name: nameRequest{Name: name, MayReuse: true}, hasOwnData: reason == manifest.ReasonImport}
+	task := &creation{name: nameRequest{Name: name, MayReuse: true}, needsRecordedName: reason == manifest.ReasonImport}
 	task.install = func(ctx context.Context, local *localCopy, request *backup.CreateRequest) (err error) {
 		request.Reason, request.PageSize, request.RefusesDoubleQuotedStrings = reason, pageSize, !doubleQuotedStrings
 		request.Owner.Start, err = local.Install(ctx, file.path, 0, shared.Clock.Now())
@@ -92,20 +93,23 @@ func checkNameIsFree(ctx context.Context, shared *host, request nameRequest) (is
 // last, so that recovery finds, and finishes or removes, an interrupted creation.
 type creation struct {
 	name nameRequest
-	// hasOwnData is set for an import, which no recovery may delete once it is acknowledged.
-	hasOwnData bool
+	// needsRecordedName is set if a recovery could delete an acknowledged tenant whose name is pending, and so lose
+	// data: for an import, and for a fork whose point could expire before a lost pin is repeated.
+	needsRecordedName bool
 	// sourceOwner is the node that owns the source of a fork.
 	sourceOwner string
 	// install puts the database in the tenant's directory, and describes it in the request.
 	install func(context.Context, *localCopy, *backup.CreateRequest) error
 	// pin, if not nil, pins a fork's point. It runs from the check of the name until the name is bound.
-	pin func(context.Context, chain.TenantID) error
+	pin func(ctx context.Context, fork chain.TenantID, skipsWitness bool) error
 	// checkBase, which install may set, reads the indexes of a sparse fork's base beside the writes of its manifest.
 	checkBase func(context.Context) error
 
 	// answersEarly lets the reply follow two rounds of writes. See journal/two-round-creation.md.
 	answersEarly bool
 	isNameUnused bool
+	binding      sync.Once
+	bindErr      error
 	executor     *executor
 	request      backup.CreateRequest
 	pinning      errgroup.Group
@@ -114,7 +118,7 @@ type creation struct {
 }
 
 func (c *creation) createTenant(ctx context.Context, shared *host) (*Tenant, error) {
-	c.answersEarly = !c.hasOwnData && shared.isUpgraded()
+	c.answersEarly = !c.needsRecordedName && shared.isUpgraded()
 	c.request = backup.CreateRequest{
 		Tenant: directory.NewTenantID(c.name.Name), Name: c.name.Name,
 		Owner: manifest.Ownership{Stream: shared.Stream.ID(), Epoch: firstOwnershipEpoch},
@@ -127,7 +131,9 @@ func (c *creation) createTenant(ctx context.Context, shared *host) (*Tenant, err
 			lifecycle.CommitCreation: action.ReportOutcome(c.commitCreation),
 			lifecycle.PinSource:      c.waitForSource,
 			lifecycle.BindName: func(ctx context.Context) (lifecycle.Event, error) {
-				result, err := names.bindName(ctx, c.bindName)
+				result, err := names.bindName(ctx, func(context.Context, objectstore.Store, string, chain.TenantID) error {
+					return c.bindNameOnce(ctx)
+				})
 				if failure.IsDamage(err) {
 					// The name stays pending, and is bound if its record is repaired.
 					err = failure.Errorf(failure.Unavailable, "%w", err)
@@ -156,7 +162,7 @@ func (c *creation) installFiles(ctx context.Context) error {
 	preparation.Go(func() (err error) {
 		c.isNameUnused, err = checkNameIsFree(preparationCtx, shared, c.name)
 		if isPinning = err == nil && c.pin != nil; isPinning {
-			c.pinning.Go(func() error { return c.pin(ctx, local.id) })
+			c.pinning.Go(func() error { return c.pin(ctx, local.id, c.answersEarly) })
 		}
 		return err
 	})
@@ -205,12 +211,22 @@ func (c *creation) commitCreation(ctx context.Context) error {
 }
 
 // waitForSource refuses a fork whose base is damaged. After any other error of the check, the first read repeats it.
-func (c *creation) waitForSource(context.Context) (lifecycle.Event, error) {
+func (c *creation) waitForSource(ctx context.Context) (lifecycle.Event, error) {
+	checkErr := c.checking.Wait()
+	if c.answersEarly && c.isNameUnused && !failure.IsDamage(checkErr) {
+		// The pin takes two writes, so the binding runs beside its second. A refused fork hides no earlier tenant.
+		_ = c.bindNameOnce(ctx)
+	}
 	pinErr := c.pinning.Wait()
-	if err := c.checking.Wait(); failure.IsDamage(err) && failure.CodeOf(pinErr) != failure.PointExpired {
-		return lifecycle.Event{Kind: lifecycle.SourceLost}, err
+	if failure.IsDamage(checkErr) && failure.CodeOf(pinErr) != failure.PointExpired {
+		return lifecycle.Event{Kind: lifecycle.SourceLost}, checkErr
 	}
 	return fork.ClassifyPin(pinErr, c.name.Name)
+}
+
+func (c *creation) bindNameOnce(ctx context.Context) error {
+	c.binding.Do(func() { c.bindErr = c.bindName(ctx, c.tenant.host.Store, c.name.Name, c.tenant.id) })
+	return c.bindErr
 }
 
 // markDeleted ends a refused creation. No listing shows its backup, which would hold imported data or pin a fork's source.

@@ -30,6 +30,7 @@ func (m *Manager) Fork(ctx context.Context, request fork.Request) (*Tenant, chai
 	task.creation = creation{
 		name:    nameRequest{Name: request.Name, MayReuse: request.MayReuseName, Creator: request.Creator},
 		install: task.installBase, pin: plan.PinBase, sourceOwner: request.Source.Owner,
+		needsRecordedName: !plan.IsFarFromExpiry(shared.Clock.Now()),
 	}
 	created, err := task.creation.createTenant(ctx, shared)
 	if failure.IsDamage(err) {

@@ -97,6 +97,13 @@ func CreateManifest(ctx context.Context, store objectstore.Store, first *manifes
 func SwapManifest(
 	ctx context.Context, store objectstore.Store, previous *Verified, next *manifest.Manifest,
 ) (*Verified, error) {
+	return SwapManifestAndReport(ctx, store, previous, next, func(*manifest.Manifest) {})
+}
+
+// SwapManifestAndReport is SwapManifest, and calls onCommit once both copies hold next, before its witness does.
+func SwapManifestAndReport(
+	ctx context.Context, store objectstore.Store, previous *Verified, next *manifest.Manifest, onCommit func(*manifest.Manifest),
+) (*Verified, error) {
 	data, err := manifest.Encode(next)
 	if err != nil {
 		return nil, err
@@ -105,6 +112,7 @@ func SwapManifest(
 	if err != nil {
 		return nil, fmt.Errorf("write manifest of tenant %s: %w", next.Tenant, err)
 	}
+	onCommit(next)
 	return witnessChange(ctx, store, previous.GetStored(), next, value)
 }
 
