@@ -81,6 +81,13 @@ func (f *benchFlags) registerScenarioFlags(flags *pflag.FlagSet, scenarioName st
 		flags.StringSliceVar(&o.Operations, "operations", o.Operations, "operations to measure")
 		flags.StringVar(&o.ClusterDirectory, "cluster-dir", "",
 			"directory that keeps the cluster, so that a run with the same --seed and --size continues its history")
+	case "fork-burst":
+		registerSize("size", "each source")
+		flags.Lookup("tenants").Usage = "number of forks"
+		flags.IntVar(&o.SourceCount, "sources", 0, "number of tenants that are forked (default one for each fork)")
+	case "churn":
+		flags.Lookup("tenants").Usage = "number of other tenants that commit meanwhile"
+		flags.IntVar(&o.ClientCount, "clients", o.ClientCount, "number of clients, each with one request at a time")
 	case "restart":
 		registerSize("size", "the busy tenant")
 	case "machine-loss":

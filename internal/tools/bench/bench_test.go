@@ -23,6 +23,7 @@ func newSmallOptions(t *testing.T, scenario Scenario) Options {
 	options.TenantCount, options.SizeScale, options.RateScale, options.SizeBytes = 3, 0.001, 0.05, 5e6
 	options.WarmUp, options.Duration = 0, time.Second
 	options.SampleCount, options.TransactionCount = 1, 100
+	options.ClientCount = 2
 	options.Patterns = []string{"interactive", "sequential-busy"}
 	return options
 }
@@ -31,6 +32,7 @@ func TestScenariosReportTheirMetrics(t *testing.T) {
 	metricNames := map[string]string{
 		"one-server": "dollars_per_million_commits", "fleet": "exact_restore_count", "restore": "restore_mb_per_s", "fork": "fork_to_first_write_p50_s",
 		"clients": "closed_loop_per_s", "point-in-time": "rewind_p50_s", "dense": "node_max_descriptor_count",
+		"churn": "cycles_per_s", "fork-burst": "fork_to_first_write_count",
 	}
 	for _, scenario := range ListScenarios() {
 		if name, isSelected := metricNames[scenario.Name]; isSelected {

@@ -59,6 +59,9 @@ type Parameters struct {
 	// TransactionCount is the length of the history that precedes the measured points. Zero derives it from the size.
 	TransactionCount int64 `json:"transaction_count,omitempty"`
 	SampleCount      int   `json:"sample_count,omitempty"`
+	// ClientCount clients create tenants. SourceCount tenants are forked in a burst; zero gives each fork its own.
+	ClientCount int `json:"client_count,omitempty"`
+	SourceCount int `json:"source_count,omitempty"`
 }
 
 // Options configures a run. Start from Scenario.GetDefaults.
@@ -110,6 +113,8 @@ func (o Options) validate() error {
 		return errors.New("--transactions and --samples must not be negative")
 	case slices.ContainsFunc(o.Operations, func(name string) bool { return !slices.Contains(PointOperations, name) }):
 		return fmt.Errorf("--operations is %q, expected some of %q", o.Operations, PointOperations)
+	case o.ClientCount < 0 || o.SourceCount < 0:
+		return errors.New("--clients and --sources must not be negative")
 	case o.CoreCount < 0:
 		return fmt.Errorf("--cores is %d, expected at least 0", o.CoreCount)
 	case o.Cluster != nil && (len(o.Settings) > 0 || o.CoreCount > 0):

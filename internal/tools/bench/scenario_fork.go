@@ -55,15 +55,23 @@ func (t *trial) runFork(ctx context.Context) error {
 // forkAndCommit returns a check that the fork holds its first write and exactly the source's commits up to the fork point.
 func (t *trial) forkAndCommit(ctx context.Context, source measure.History, fork workload.Tenant) (restoreCheck, error) {
 	txid, _ := chooseCommit(source) // Txid 0 is the imported database.
-	status, err := t.service.ChooseNode().ForkTenant(ctx, source.Tenant, fork.Name, chain.AtTxid(chain.Txid(txid)))
+	return t.forkAtPoint(ctx, newEventCheck(source, txid), fork)
+}
+
+// forkAtPoint forks the tenant and txid of point. Its result checks the fork as point does, and for its first write.
+func (t *trial) forkAtPoint(ctx context.Context, point restoreCheck, fork workload.Tenant) (restoreCheck, error) {
+	status, err := t.service.ChooseNode().ForkTenant(ctx, point.tenant, fork.Name, chain.AtTxid(chain.Txid(point.txid)))
 	if err != nil {
-		return restoreCheck{}, fmt.Errorf("fork %s at txid %d: %w", source.Tenant, txid, err)
+		return restoreCheck{}, fmt.Errorf("fork %s at txid %d: %w", point.tenant, point.txid, err)
 	}
 	t.service.SetOwner(fork.Name, status.Owner)
 	firstWrite, err := t.commitOnce(ctx, fork)
+	if err != nil {
+		return restoreCheck{}, err
+	}
 	return restoreCheck{fork.Name, firstWrite.txid, func(path string) error {
-		return errors.Join(firstWrite.compareFile(path), newEventCheck(source, txid).compareFile(path))
-	}}, err
+		return errors.Join(firstWrite.compareFile(path), point.compareFile(path))
+	}}, nil
 }
 
 // commitOnce commits one transaction and returns the check that a restore at its txid holds it.
