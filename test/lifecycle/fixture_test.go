@@ -102,7 +102,7 @@ func runWithOptions(t *testing.T, options cluster.Options, runSteps func(*fixtur
 		var err error
 		f.Cluster, err = cluster.Start(task.WithRunner(f.ctx, jobs), cluster.Options{
 			Seed: 1, NodeCount: cmp.Or(options.NodeCount, 4), Settings: options.Settings,
-			Descriptors: options.Descriptors, Trace: events,
+			Descriptors: options.Descriptors, StoreProfile: options.StoreProfile, Trace: events,
 			BeforeFileCall: func(machine *cluster.Machine, call memfs.Call) error {
 				if hook := f.fileHook.Load(); hook != nil {
 					return (*hook)(machine, call)

@@ -50,13 +50,12 @@ func (f *fixture) holdFirstManifest(call func() (any, error)) (id chain.TenantID
 	}
 }
 
-func TestForkIsAcknowledgedOnlyOnceItsNameIsRecorded(t *testing.T) {
+func TestAcknowledgedForkKeepsItsNameWithoutItsOwnerAndItsBinding(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createTenant(3)
 		fork, err := f.admin.ForkTenant(f.ctx, name, "copy", chain.Point{})
 		require.NoError(f.t, err)
 		f.id, f.owner = fork.ID, f.FindMachine(fork.Owner)
-		require.Nil(f.t, f.readManifest().PendingName)
 		f.useOtherNode(f.owner)
 		f.takeDown(f.owner)
 		f.deleteRegister(catalog.NameKey("copy"))
@@ -65,16 +64,6 @@ func TestForkIsAcknowledgedOnlyOnceItsNameIsRecorded(t *testing.T) {
 		f.waitForFailover(f.owner)
 		time.Sleep(time.Minute)
 		require.False(f.t, f.readManifest().IsDeleted())
-	})
-}
-
-func TestCreationWithoutItsHolderHasAnUnknownOutcome(t *testing.T) {
-	runScenario(t, func(f *fixture) {
-		f.refuseUploads(catalog.HolderKey(name))
-		_, err := f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{})
-		f.requireCode(failure.OutcomeUnknown, err)
-		f.refuseUploads()
-		require.Nil(f.t, f.waitForStatus().DeletedAt)
 	})
 }
 
@@ -246,5 +235,32 @@ func TestInferredRecordOfAnAbortedCreationHidesNoFormerHolder(t *testing.T) {
 		require.NotEmpty(f.t, f.listKeysWithPrefix(prefix+f.id.String()))
 		f.requireSuccess(f.admin.UpdateSettings(f.ctx, "id:"+f.id.String(), adminapi.TenantSettings{Retention: "60s"}))
 		require.Eventually(f.t, func() bool { return len(f.listKeysWithPrefix(prefix+f.id.String())) == 0 }, 10*time.Minute, time.Second)
+	})
+}
+
+func TestNameWithoutItsHolderStaysTakenUntilThatIsStored(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.refuseUploads(catalog.HolderKey(name))
+		created := f.createEmptyTenant(name)
+		time.Sleep(time.Minute)
+		f.deleteRegister(catalog.NameKey(name))
+		_, err := f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{})
+		f.requireCode(failure.TenantExists, err)
+		f.refuseUploads()
+		f.waitForCompletion(created.ID)
+		require.Equal(f.t, created.ID, f.requireOneTenant())
+	})
+}
+
+func TestImportWithoutItsHolderHasAnUnknownOutcome(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createEmptyTenant("source")
+		var file bytes.Buffer
+		f.requireSuccess(f.admin.ExportTenant(f.ctx, "source", &file))
+		f.refuseUploads(catalog.HolderKey(name))
+		_, err := f.admin.ImportTenant(f.ctx, name, &file, int64(file.Len()))
+		f.requireCode(failure.OutcomeUnknown, err)
+		f.refuseUploads()
+		require.Nil(f.t, f.waitForStatus().DeletedAt)
 	})
 }

@@ -55,6 +55,7 @@ func TestRollbackOfManifestAndWitnessDropsNoPin(t *testing.T) {
 		f.createTenant(2)
 		rollBack := f.saveManifestAndWitness()
 		fork := f.createFork(name, "preview", "7d")
+		f.waitForCompletion(fork.ID)
 		f.takeDown(f.owner)
 		putBack := f.saveManifest()
 		rollBack()

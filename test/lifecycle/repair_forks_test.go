@@ -60,9 +60,7 @@ func TestExportOfASparseForkNamesTheDamagedObject(t *testing.T) {
 
 func TestHeldEmptySnapshotIsRegenerated(t *testing.T) {
 	runWithUndetectedDamage(t, func(f *fixture) {
-		status, err := f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{})
-		require.NoError(f.t, err)
-		f.fillTenant(status, 3)
+		f.fillTenant(f.createTenantWithSnapshotObject(), 3)
 		fork := f.createFork(name, "copy", "24h")
 		f.insertRows(1)
 		f.requireSuccess(f.admin.SnapshotTenant(f.ctx, name))

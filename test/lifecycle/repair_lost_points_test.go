@@ -158,9 +158,7 @@ func TestLostEmptySnapshotOfACreatedTenantIsRegenerated(t *testing.T) {
 	for _, files := range []string{"present", "absent"} {
 		t.Run(files, func(t *testing.T) {
 			runScenario(t, func(f *fixture) {
-				status, err := f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{})
-				require.NoError(f.t, err)
-				f.fillTenant(status, 3)
+				f.fillTenant(f.createTenantWithSnapshotObject(), 3)
 				f.damageOnlySnapshot()
 				require.Error(f.t, f.checkTxids(1))
 				if files == "absent" {

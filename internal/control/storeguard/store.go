@@ -61,7 +61,7 @@ func (s *Store) Put(ctx context.Context, key string, data []byte, options object
 	if !strings.HasSuffix(key, secondCopySuffix) {
 		return s.Client.Put(ctx, key, data, options)
 	}
-	if options.IsConcurrentCopy {
+	if options.PrecedesReply {
 		// No earlier copy is known to be in the bucket, so the check must follow this one.
 		etag, err := s.Client.Put(ctx, key, data, options)
 		confirmErr := s.confirmBucket(ctx)

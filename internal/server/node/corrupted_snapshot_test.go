@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"net/http"
 	"testing"
 
@@ -15,11 +16,18 @@ func TestSyncConfirmsNoSnapshotThatWasCorruptedOnItsWayIn(t *testing.T) {
 	proxy := &emulatortest.EchoingProxy{Base: node.store.NewTransport(""), CorruptedKeyPart: "/snapshots/"}
 	node.beforeRequest = func(*http.Request) { node.transport.Store(new(http.RoundTripper(proxy))) }
 	startNodes(node)
-	node.createShop()
+	node.createShop() // Its first snapshot is in its manifest, so an import stands in for that upload.
+	var file bytes.Buffer
+	_, err := node.admin.ExportTenant(t.Context(), "shop", &file)
+	require.NoError(t, err)
+	_, err = node.admin.DeleteTenant(t.Context(), "shop")
+	require.NoError(t, err)
+	_, err = node.admin.ImportTenant(t.Context(), "shop", &file, int64(file.Len()))
+	require.NoError(t, err)
 	require.True(t, proxy.HasCorrupted.Swap(false))
 	node.requireNoLoss()
 
-	_, err := node.admin.SnapshotTenant(t.Context(), "shop")
+	_, err = node.admin.SnapshotTenant(t.Context(), "shop")
 	require.NoError(t, err)
 	require.True(t, proxy.HasCorrupted.Load())
 	node.insertRow()

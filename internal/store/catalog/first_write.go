@@ -24,7 +24,7 @@ func CreateManifestConcurrently(ctx context.Context, store objectstore.Store, fi
 		return nil, err
 	}
 	// The only rival is a fence, after which the tenant has no name and serves nothing.
-	value, _, err := register.Create(ctx, store, ManifestKey(first.Tenant), data)
+	value, _, err := register.Create(ctx, store, ManifestKey(first.Tenant), data, false)
 	if err != nil {
 		return nil, fmt.Errorf("write manifest of tenant %s: %w", first.Tenant, err)
 	}
@@ -37,7 +37,8 @@ func BindUnusedName(
 	ctx context.Context, store objectstore.Store, name string, id chain.TenantID, creator manifest.Creator,
 ) (isUncontested bool, err error) {
 	newBinder := binder{store: store, name: name, id: id, creator: creator}
-	if _, isUncontested, err = register.Create(ctx, store, NameKey(name), newBinder.encodeBinding()); errors.Is(err, register.ErrConflict) {
+	_, isUncontested, err = register.Create(ctx, store, NameKey(name), newBinder.encodeBinding(), true)
+	if errors.Is(err, register.ErrConflict) {
 		return false, newBinder.bindName(ctx)
 	}
 	return isUncontested, err

@@ -41,8 +41,8 @@ type PutOptions struct {
 	KeepTorn bool
 	// HedgeAfter, if positive, starts a second identical request after this delay, and a third after 1.5 times it.
 	HedgeAfter time.Duration
-	// IsConcurrentCopy states that the other copy of a register is written beside this one, and not before it.
-	IsConcurrentCopy bool
+	// PrecedesReply is set on copies of a register that are written at once, and after which no other write is awaited.
+	PrecedesReply bool
 }
 
 // Object is the content of an object and the ETag of that content.

@@ -31,10 +31,6 @@ type observedCopy struct {
 	damage error
 }
 
-func (c observedCopy) mayBeTornCreation() bool {
-	return errors.Is(c.damage, errTruncated) && !errors.Is(c.damage, errAfterCreation)
-}
-
 // observation is the result of one parallel read of the copies.
 type observation [copyCount]observedCopy
 
@@ -71,10 +67,10 @@ func (o observation) findDamage(key string) error {
 			return objectstore.ClassifyReadError(formatCopyKey(key, index), current.damage)
 		}
 	}
-	if o[1].condition == copyCorrupt && (!o[1].mayBeTornCreation() || !isCreatedConcurrently(key)) {
+	if o[1].condition == copyCorrupt && (!errors.Is(o[1].damage, errFirstRevisionPrefix) || !isCreatedConcurrently(key)) {
 		return failure.NewCorrupt(formatCopyKey(key, 1), o[1].damage)
 	}
-	if o[0].condition == copyCorrupt && !o[0].mayBeTornCreation() {
+	if o[0].condition == copyCorrupt && (!errors.Is(o[0].damage, errTruncated) || errors.Is(o[0].damage, errAfterCreation)) {
 		return failure.NewCorrupt(formatCopyKey(key, 0), o[0].damage)
 	}
 	return nil

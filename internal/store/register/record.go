@@ -1,6 +1,7 @@
 package register
 
 import (
+	"bytes"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
@@ -23,6 +24,8 @@ var (
 	errTruncated = errors.New("register copy is truncated")
 	// errAfterCreation accompanies errTruncated if no interrupted creation can have left the copy.
 	errAfterCreation = errors.New("its header shows a revision after the first")
+	// errFirstRevisionPrefix accompanies errTruncated if every byte is one that an interrupted creation leaves.
+	errFirstRevisionPrefix = errors.New("it begins as a first revision")
 )
 
 // changeID identifies one Swap. The nonce distinguishes racing writers that
@@ -69,6 +72,9 @@ func newPlaceholder() []byte {
 func newTruncationError(encoded []byte) error {
 	if len(encoded) >= 16 && string(encoded[:len(magic)]) == magic && binary.LittleEndian.Uint64(encoded[8:]) > 1 {
 		return fmt.Errorf("%w to %d bytes, and %w", errTruncated, len(encoded), errAfterCreation)
+	}
+	if header := (record{changeID: changeID{revision: 1}}).encode()[:16]; bytes.HasPrefix(header, encoded[:min(len(encoded), 16)]) {
+		return fmt.Errorf("%w to %d bytes, and %w", errTruncated, len(encoded), errFirstRevisionPrefix)
 	}
 	return fmt.Errorf("%w to %d bytes", errTruncated, len(encoded))
 }

@@ -48,6 +48,8 @@ type Options struct {
 	Descriptors int64
 	// MaxWastedLogBytes is WastedLogBytes of resource.Capacities.
 	MaxWastedLogBytes int64
+	// StoreProfile is emulator.InProcessOptions.Profile.
+	StoreProfile string
 	// StoreHooks see keys that start with KeyPrefix.
 	StoreHooks emulator.Hooks
 	// BeforeFileCall precedes each file call of a node and must not wait. An error fails the call.
@@ -82,7 +84,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	c := &Cluster{Network: network.New(options.Seed), options: options, clientTransport: client.NewTransport(nil)}
 	var err error
 	c.Store, err = emulator.NewInProcess(emulator.InProcessOptions{
-		Seed: options.Seed, Hooks: options.StoreHooks, Clock: c.ReadStoreClock,
+		Seed: options.Seed, Profile: options.StoreProfile, Hooks: options.StoreHooks, Clock: c.ReadStoreClock,
 	})
 	if err != nil {
 		return nil, err

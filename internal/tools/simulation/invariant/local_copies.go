@@ -4,7 +4,9 @@ package invariant
 
 import (
 	"maps"
+	"math"
 	"path"
+	"slices"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/format/manifest"
@@ -67,7 +69,8 @@ func (m *Monitor) recordRetirement(node, directory, retiredDirectory string) {
 		return
 	}
 	// The proof of a fork may read only its source, and that of a sparse copy only its changed pages.
-	if _, isFork := current.FindOrigin(); !isFork && !m.pathExists(node, path.Join(directory, sparseFileName)) {
+	if _, isFork := current.FindOrigin(); !isFork && !startsInline(current, math.MaxUint64) &&
+		!m.pathExists(node, path.Join(directory, sparseFileName)) {
 		m.unprovedCopies[location{node, retiredDirectory}] = current.Tenant
 	}
 	if owner := current.Owner.Stream.Node; owner != node && m.pathExists(owner, path.Join(directory, sparseFileName)) {
@@ -90,9 +93,20 @@ func (m *Monitor) checkDatabaseIsProved(node, directory string) {
 	}
 	current := m.manifests[tenant]
 	position, isIntact := m.readPosition(node, directory)
-	if isIntact && !current.IsTombstone() && position.Txid >= max(current.OldestBase().Txid, current.Horizon.Txid) {
+	if isIntact && !current.IsTombstone() && !startsInline(current, position.Txid) &&
+		position.Txid >= max(current.OldestBase().Txid, current.Horizon.Txid) {
 		m.report("unread_replacement", "%s removes txid %d in %s, but has read no snapshot", node, position.Txid, directory)
 	}
+}
+
+// startsInline reports whether a restore of txid starts from a snapshot in the manifest, which needs no read.
+func startsInline(current *manifest.Manifest, txid chain.Txid) bool {
+	for _, generation := range slices.Backward(current.Generations) {
+		if generation.Base.Txid <= txid && current.HasUsableSnapshot(generation) {
+			return generation.Snapshot.Inline != nil
+		}
+	}
+	return false
 }
 
 func (m *Monitor) readPosition(node, directory string) (_ chain.Position, isIntact bool) {
