@@ -27,7 +27,7 @@ type CreateRequest struct {
 	PageSize int
 	Owner    manifest.Ownership
 	Reason   string
-	// Parent is nil except for a fork, whose name may be bound only after Tenant.Pin of that point.
+	// Parent is nil except for a fork, which may be served only after Tenant.Pin or CommitPin of that point.
 	Parent *manifest.Parent
 	// SourceRetention is the stored retention of the tenant that Parent names.
 	SourceRetention manifest.Retention

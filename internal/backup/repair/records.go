@@ -92,7 +92,7 @@ func (h *RecordHealer) healBindingCopy(ctx context.Context, key string, healed v
 	value, err := register.Read(ctx, h.Tenant.Store, key)
 	if err == nil && len(value.Degraded) > 0 {
 		// Unlike its manifest, a tenant's name is bound after Adopt.
-		if !value.MayBeUnfinishedCreation() {
+		if !value.MayBeUnfinishedCreation() && h.Committer.Manifest().PendingName == nil {
 			err = h.addDegradedCopies(ctx, value, healed)
 		}
 		if err == nil {

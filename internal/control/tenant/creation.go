@@ -100,21 +100,23 @@ type creation struct {
 	sourceOwner string
 	// install puts the database in the tenant's directory, and describes it in the request.
 	install func(context.Context, *localCopy, *backup.CreateRequest) error
-	// pin, if not nil, pins a fork's point. It runs from the check of the name until the name is bound.
+	// pin, if not nil, pins a fork's point. It starts after the check of the name.
 	pin func(ctx context.Context, fork chain.TenantID, skipsWitness bool) error
 	// checkBase, which install may set, reads the indexes of a sparse fork's base beside the writes of its manifest.
 	checkBase func(context.Context) error
 
 	// answersEarly lets the reply follow two rounds of writes. See journal/two-round-creation.md.
 	answersEarly bool
+	// isNameUnused is set if the check of the name has found neither a binding nor a holder.
 	isNameUnused bool
 	binding      sync.Once
 	bindErr      error
-	executor     *executor
-	request      backup.CreateRequest
-	pinning      errgroup.Group
-	checking     errgroup.Group
-	tenant       *Tenant
+
+	executor *executor
+	request  backup.CreateRequest
+	pinning  errgroup.Group
+	checking errgroup.Group
+	tenant   *Tenant
 }
 
 func (c *creation) createTenant(ctx context.Context, shared *host) (*Tenant, error) {
