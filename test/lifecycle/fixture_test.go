@@ -179,15 +179,19 @@ func (f *fixture) requireCode(expected failure.Code, err error) {
 }
 
 // createTenant makes the tenant on f.owner, with a table at txid 1 and rowCount rows.
-// It imports an empty database, so that damage to the first snapshot is a loss: a created one would be regenerated.
+// It imports an empty database, so that the first snapshot has an object, whose damage is a loss.
 func (f *fixture) createTenant(rowCount int) {
+	status, err := f.importEmptyTenant()
+	require.NoError(f.t, err)
+	f.fillTenant(status, rowCount)
+}
+
+func (f *fixture) importEmptyTenant() (adminapi.TenantStatus, error) {
 	path := filepath.Join(f.t.TempDir(), "empty.sqlite")
 	require.NoError(f.t, engine.CreateFile(vfs.OS, path, 4096, 0))
 	content, err := os.ReadFile(path)
 	require.NoError(f.t, err)
-	status, err := f.admin.ImportTenant(f.ctx, name, bytes.NewReader(content), int64(len(content)))
-	require.NoError(f.t, err)
-	f.fillTenant(status, rowCount)
+	return f.admin.ImportTenant(f.ctx, name, bytes.NewReader(content), int64(len(content)))
 }
 
 // fillTenant moves the empty tenant of status to f.owner, and adds the table and the rows.

@@ -106,7 +106,7 @@ func TestInterruptedImportLeavesNoObjectAndNoFile(t *testing.T) {
 				machine.Kill()
 			}
 		})))
-		_, err := f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{})
+		_, err := f.importEmptyTenant()
 		f.requireCode(failure.OutcomeUnknown, err)
 		require.NotEmpty(f.t, f.owner.ListFiles("tenants/"))
 		f.waitUntil(func() error {

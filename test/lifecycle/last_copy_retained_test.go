@@ -1,9 +1,7 @@
 package lifecycle_test
 
 import (
-	"bytes"
 	"errors"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -17,12 +15,10 @@ import (
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
-	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/base/vfs/memfs"
 	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/pack"
-	"bilberry.dev/bilberry/internal/sqlite/engine"
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
@@ -181,11 +177,6 @@ func TestUndeletionAfterAMoveDoesNotOverwriteTheOnlyCopyOfALostPoint(t *testing.
 
 func TestInterruptedRemovalOfAnUnfinishedCreationIsFinished(t *testing.T) {
 	runScenario(t, func(f *fixture) {
-		// Only an import uploads a snapshot before its manifest.
-		path := filepath.Join(f.t.TempDir(), "empty.sqlite")
-		require.NoError(f.t, engine.CreateFile(vfs.OS, path, 4096, 0))
-		content, readErr := os.ReadFile(path)
-		require.NoError(f.t, readErr)
 		var hasFailed atomic.Bool
 		f.fileHook.Store(new(fileHook(func(_ *cluster.Machine, call memfs.Call) error {
 			isRemoval := call.Operation == memfs.Remove && strings.HasSuffix(call.Path, "/database.sqlite")
@@ -201,7 +192,7 @@ func TestInterruptedRemovalOfAnUnfinishedCreationIsFinished(t *testing.T) {
 				f.hook.Store(nil)
 			}
 		})))
-		_, err := f.admin.ImportTenant(f.ctx, name, bytes.NewReader(content), int64(len(content)))
+		_, err := f.importEmptyTenant()
 		f.requireCode(failure.OutcomeUnknown, err)
 		f.waitUntil(func() error {
 			if len(f.owner.ListFiles("tenants/")) > 0 {

@@ -120,6 +120,7 @@ func TestPinThatIsRolledBackBeforeItsWitnessIsRepeated(t *testing.T) {
 				}
 				if forkState != "running" {
 					f.loseMachine(fork.Owner)
+					time.Sleep(20 * time.Second) // It may have been a log replica of the source's owner.
 				}
 				restartNode := f.takeDown(f.owner)
 				rollBack()
