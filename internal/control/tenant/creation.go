@@ -69,7 +69,13 @@ func createFromFile(ctx context.Context, file *temporaryFile, name, reason strin
 }
 
 // checkNameIsFree refuses a name early. Binding the name decides.
-func checkNameIsFree(ctx context.Context, shared *host, request nameRequest) (isUnused bool, _ error) {
+func checkNameIsFree(ctx context.Context, shared *host, request nameRequest) error {
+	_, err := inspectNewName(ctx, shared, request)
+	return err
+}
+
+// inspectNewName is checkNameIsFree, and also reports whether the name has neither a binding nor a holder.
+func inspectNewName(ctx context.Context, shared *host, request nameRequest) (isUnused bool, _ error) {
 	if err := catalog.ValidateNewName(request.Name); err != nil {
 		return false, err
 	}
@@ -107,7 +113,7 @@ type creation struct {
 
 	// answersEarly lets the reply follow two rounds of writes. See journal/two-round-creation.md.
 	answersEarly bool
-	// isNameUnused is set if the check of the name has found neither a binding nor a holder.
+	// isNameUnused is the result of inspectNewName.
 	isNameUnused bool
 	binding      sync.Once
 	bindErr      error
@@ -162,7 +168,7 @@ func (c *creation) installFiles(ctx context.Context) error {
 	isPinning := false
 	preparation, preparationCtx := errgroup.WithContext(ctx)
 	preparation.Go(func() (err error) {
-		c.isNameUnused, err = checkNameIsFree(preparationCtx, shared, c.name)
+		c.isNameUnused, err = inspectNewName(preparationCtx, shared, c.name)
 		if isPinning = err == nil && c.pin != nil; isPinning {
 			c.pinning.Go(func() error { return c.pin(ctx, local.id, c.answersEarly) })
 		}

@@ -29,7 +29,7 @@ func (m *Manager) Import(
 	if shared.isDraining() {
 		return nil, report, action.NewDrainingError(failure.NotOwner, shared.Config.NodeID)
 	}
-	if _, err := checkNameIsFree(ctx, shared, nameRequest{Name: name, MayReuse: true}); err != nil {
+	if err := checkNameIsFree(ctx, shared, nameRequest{Name: name, MayReuse: true}); err != nil {
 		return nil, report, err
 	}
 	// The upload and its checks are no task, so they delay neither the node's recovery nor its drain.
