@@ -17,7 +17,7 @@ import (
 func TestDamageToAnyObjectGivesAnExactRestoreOrNamesIt(t *testing.T) {
 	f := startFixture(t, 1, nil)
 	ctx := t.Context()
-	f.createTenant("shop")
+	f.importEmptyTenant("shop") // A created tenant's first snapshot has no object.
 	states := []exportedState{f.export("shop"), f.insertRow("shop", 50_000)}
 	_, err := f.admin.SnapshotTenant(ctx, "shop")
 	require.NoError(t, err)
