@@ -73,7 +73,18 @@ func BenchmarkFollowing(b *testing.B) {
 	f.mirrorOnce()
 	source, target, observer := f.openSource(), f.openTarget(), f.openTarget()
 	packs := &packCountingStore{Store: source, readCounts: map[string]int{}}
-	_, stopMirror := startFollower(b, packs, target, mirror.Options{})
+	running, stopMirror := startFollower(b, packs, target, mirror.Options{})
+	// The start of a process compares every tenant once, which is no part of the steady cost.
+	f.waitUntil(func() error {
+		if status := running.GetStatus(); status.TenantCount < len(logs) || status.LagSeconds < 5 {
+			return fmt.Errorf("the process has just started: %+v", status)
+		}
+		return nil
+	})
+	computeMirrorDollars := func() float64 {
+		return computeRequestDollars(source.Stats().Requests) + computeRequestDollars(target.Stats().Requests)
+	}
+	startDollars := computeMirrorDollars()
 	ctx, cancel := context.WithTimeout(b.Context(), *followedDuration)
 	defer cancel()
 	before, err := f.Emulator.ReadStats(ctx)
@@ -120,8 +131,7 @@ func BenchmarkFollowing(b *testing.B) {
 	b.Logf("source: %v; target: %v; %d packs", sourceStats.Requests, targetStats.Requests, len(packs.readCounts))
 	b.ReportMetric(worstLoss.Seconds(), "worst-loss-s")
 	b.ReportMetric((packReadCount+float64(packs.absentCount))/float64(len(packs.readCounts)), "GETs/pack")
-	mirrorDollars := computeRequestDollars(sourceStats.Requests) + computeRequestDollars(targetStats.Requests)
-	b.ReportMetric(100*mirrorDollars/clusterDollars, "%-of-request-dollars")
+	b.ReportMetric(100*(computeMirrorDollars()-startDollars)/clusterDollars, "%-of-request-dollars")
 	b.ReportMetric(float64(sourceStats.BytesReceived)/1e6, "read-MB")
 	b.ReportMetric(float64(targetStats.BytesSent)/1e6, "written-MB")
 	b.ReportMetric(float64(after.BytesReceived-before.BytesReceived)/1e6, "cluster-written-MB")
