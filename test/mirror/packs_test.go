@@ -364,3 +364,36 @@ func (f *fixture) prepareRollback() (rollBack func()) {
 		runWhileStopped(func() error { return errors.Join(node.RestoreDisk(nodeBackup), store.RestoreDisk(storeBackup)) })
 	}
 }
+
+func TestPieceThatTheSourceRepairsIsCopiedAfterLaterOnesAndCountsAsLagUntilThen(t *testing.T) {
+	f := startFixture(t, devcluster.Options{NodeCount: 1})
+	id := f.createTenant("shop")
+	lost := f.publishRows("shop", 1)
+	last := f.publishRows("shop", 1)
+	require.NoError(t, f.Nodes[0].Stop())
+	image, now := readImage(t, f.openSource()), time.Now()
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(now))
+		source, target := image.load(t), memstore.New()
+		index, err := stream.ReadIndex(t.Context(), source, firstStream)
+		require.NoError(t, err)
+		pieces := index.Tenants[id].Pieces
+		key := pieces[slices.IndexFunc(pieces, func(piece pack.Piece) bool { return piece.LastTxid == lost.Txid })].Pack.Key(firstStream)
+		require.NoError(t, source.Delete(t.Context(), key))
+		running, stop := startFollower(t, source, target, mirror.Options{})
+		time.Sleep(time.Minute)
+		assert.GreaterOrEqual(t, running.GetLag(), time.Minute)
+		stop()
+
+		_, err = source.Put(t.Context(), key, image[key], objectstore.PutOptions{})
+		require.NoError(t, err)
+		running, _ = startFollower(t, source, target, mirror.Options{})
+		time.Sleep(time.Minute)
+		assert.LessOrEqual(t, running.GetLag(), 15*time.Second)
+		reader, err := restore.Open(t.Context(), target, id)
+		require.NoError(t, err)
+		result, err := reader.Verify(t.Context(), chain.Point{}, restore.Options{})
+		require.NoError(t, err)
+		assert.Equal(t, last.Checksum, result.Position.Checksum)
+	})
+}

@@ -41,7 +41,9 @@ func (s *streamSync) newDataKey() string {
 }
 
 func (s *streamSync) hasPiece(piece sourcePiece) bool {
-	return s.getTenant(piece.tenant).HasReached(piece.ownershipEpoch, piece.LastTxid, piece.LastTime)
+	tenant := s.getTenant(piece.tenant)
+	return tenant.HasReached(piece.ownershipEpoch, piece.LastTxid, piece.LastTime) &&
+		!slices.Contains(tenant.SkippedTxids, piece.LastTxid)
 }
 
 // copyPiece adds piece to the index. It skips a damaged one, whose transactions then arrive with a repair or a manifest.
@@ -57,6 +59,9 @@ func (s *streamSync) copyPiece(ctx context.Context, piece sourcePiece, packData 
 	}
 	if failure.IsDamage(err) {
 		s.skipped = fmt.Errorf("txids %d to %d of tenant %s: %w", piece.FirstTxid, piece.LastTxid, piece.tenant, err)
+		if tenant := s.getTenant(piece.tenant); !slices.Contains(tenant.SkippedTxids, piece.LastTxid) {
+			tenant.SkippedTxids = append(tenant.SkippedTxids, piece.LastTxid)
+		}
 		return nil
 	}
 	return err

@@ -36,7 +36,7 @@ func (s *streamSync) dropCompacted(ctx context.Context) error {
 		original, isListed := s.original.Tenants[id]
 		current := tenant.FindLatestRun(original.OwnershipEpoch)
 		tenant.Runs = slices.DeleteFunc(tenant.Runs, func(run *mirrorindex.Run) bool { return len(run.Pieces) == 0 && (!isListed || run != current) })
-		if len(tenant.Runs)+len(tenant.UncertainTimes) == 0 {
+		if len(tenant.Runs)+len(tenant.UncertainTimes)+len(tenant.SkippedTxids) == 0 {
 			delete(s.index.Tenants, id)
 		}
 	}
@@ -50,7 +50,8 @@ func (s *streamSync) mayBeCompacted(id chain.TenantID) bool {
 			firstListedTxid = attachment.Pieces[0].FirstTxid
 		}
 	}
-	return len(clock.OmitCovered(tenant.UncertainTimes, s.original.Times.GetTenants()[id])) > 0 ||
+	return len(tenant.SkippedTxids) > 0 ||
+		len(clock.OmitCovered(tenant.UncertainTimes, s.original.Times.GetTenants()[id])) > 0 ||
 		slices.ContainsFunc(tenant.Runs, func(run *mirrorindex.Run) bool {
 			return len(run.Pieces) > 0 && (firstListedTxid == 0 || run.Pieces[0].LastTxid < firstListedTxid)
 		})
@@ -60,8 +61,10 @@ func dropCovered(tenant *mirrorindex.Tenant, m *manifest.Manifest) {
 	if !m.LacksUncertainTimes(tenant.UncertainTimes) {
 		tenant.UncertainTimes = nil
 	}
+	isCovered := func(txid chain.Txid) bool { return m.IsTombstone() || txid <= m.Compacted.Txid }
+	tenant.SkippedTxids = slices.DeleteFunc(tenant.SkippedTxids, isCovered)
 	for _, run := range tenant.Runs {
-		run.Pieces = slices.DeleteFunc(run.Pieces, func(piece mirrorindex.Piece) bool { return m.IsTombstone() || piece.LastTxid <= m.Compacted.Txid })
+		run.Pieces = slices.DeleteFunc(run.Pieces, func(piece mirrorindex.Piece) bool { return isCovered(piece.LastTxid) })
 	}
 }
 

@@ -92,8 +92,12 @@ func (m *Mirror) syncStream(ctx context.Context, status *streamStatus) (err erro
 	if err != nil {
 		return fmt.Errorf("mirror stream %s: %w", status.id, err)
 	}
-	if round.skipped != nil {
-		slog.Warn("the source lacks a piece, so its tenant is mirrored from its next compaction", "stream", status.id.String(), "error", round.skipped)
+	for _, tenant := range round.index.Tenants {
+		if len(tenant.SkippedTxids) > 0 {
+			slog.Warn("the source lacks a piece, so its tenant is mirrored only after its repair or compaction",
+				"stream", status.id.String(), "error", round.skipped)
+			return nil // The lag grows meanwhile.
+		}
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

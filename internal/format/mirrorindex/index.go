@@ -46,6 +46,8 @@ type Tenant struct {
 	// Runs is ordered oldest first. Transactions between two of them are missing, or they belong to different histories.
 	Runs           []*Run                 `json:"runs,omitempty"`
 	UncertainTimes []clock.UncertainRange `json:"uncertain_times,omitempty"`
+	// SkippedTxids has the last txid of each piece that the source has listed without its content. It may be repaired.
+	SkippedTxids []chain.Txid `json:"skipped_txids,omitempty"`
 }
 
 // Run has transactions of one ownership epoch that continue each other by txid and checksum.
@@ -94,9 +96,19 @@ func (t *Tenant) HasReached(ownershipEpoch uint64, txid chain.Txid, commitTime c
 }
 
 // AddPiece returns the run to which it has appended piece, whose last position is head.
+// A skipped piece gets a run of its own before those that have passed it.
 func (t *Tenant) AddPiece(ownershipEpoch uint64, piece Piece, head chain.Position) *Run {
-	run := t.FindLatestRun(ownershipEpoch)
-	if run == nil || !piece.Continues(run.Head) {
+	run, laterIndex := t.FindLatestRun(ownershipEpoch), -1
+	if index := slices.Index(t.SkippedTxids, head.Txid); index >= 0 {
+		t.SkippedTxids = slices.Delete(t.SkippedTxids, index, index+1)
+		laterIndex = slices.IndexFunc(t.Runs, func(run *Run) bool {
+			return run.OwnershipEpoch >= ownershipEpoch && run.Head.Txid >= head.Txid
+		})
+	}
+	if laterIndex >= 0 {
+		run = &Run{OwnershipEpoch: ownershipEpoch}
+		t.Runs = slices.Insert(t.Runs, laterIndex, run)
+	} else if run == nil || !piece.Continues(run.Head) {
 		run = &Run{OwnershipEpoch: ownershipEpoch}
 		t.Runs = append(t.Runs, run)
 	}
