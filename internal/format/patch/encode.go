@@ -14,7 +14,10 @@ const (
 	indexThreshold  = 24 // length of a literal run after which the previous image is indexed
 	indexStride     = 8  // distance between indexed offsets of the previous image
 	minIndexedMatch = 16 // shortest copy accepted from the index
-	compareBlock    = 256
+	// The step of the search grows by 2 for each literalBytesPerStep of a literal run, up to maxStep.
+	literalBytesPerStep = 128
+	maxStep             = 31
+	compareBlock        = 256
 )
 
 // Encoder encodes patches. The zero value is ready to use. It reuses its
@@ -62,16 +65,19 @@ func (e *Encoder) encodeRelative(previous, current []byte) {
 	}
 }
 
-// findMatch returns the first copy or zero run at or after start. Without one
+// findMatch returns a copy or zero run at or after start. Without one
 // it returns the common suffix of the images, which may be empty.
 func (e *Encoder) findMatch(previous, current []byte, start int) operation {
 	lastOffset := len(current) - wordSize
-	for offset := start; offset <= lastOffset; offset++ {
+	for offset := start; offset <= lastOffset; offset += computeStep(offset - start) {
 		word := loadWord(current, offset)
 		switch {
 		case word == loadWord(previous, offset):
 			return extendCopy(previous, current, start, offset, offset)
 		case word == 0:
+			for offset > start && current[offset-1] == 0 {
+				offset--
+			}
 			return operation{kind: kindZero, offset: offset, length: countZeros(current[offset:])}
 		case offset >= cellPointerSize && word == loadWord(previous, offset-cellPointerSize):
 			return extendCopy(previous, current, start, offset, offset-cellPointerSize)
@@ -92,6 +98,9 @@ func (e *Encoder) findMatch(previous, current []byte, start int) operation {
 	}
 	return extendCopy(previous, current, start, len(current), len(current))
 }
+
+// computeStep is odd, so that it reaches every alignment of the index. A match is extended back over the skipped bytes.
+func computeStep(literalLength int) int { return min(1+literalLength/literalBytesPerStep*2, maxStep) }
 
 func (e *Encoder) buildIndex(previous []byte) {
 	indexBits := bits.Len(uint(len(previous)/indexStride)) + 1

@@ -134,3 +134,21 @@ func FuzzEncode(f *testing.F) {
 		}
 	})
 }
+
+func TestLongLiteralDoesNotHideTheMatchAfterIt(t *testing.T) {
+	const pageSize, matchSize = 65536, 1024
+	source, previous := rand.NewChaCha8([32]byte{}), make([]byte, pageSize)
+	_, _ = source.Read(previous)
+	for literalSize := 20_000; literalSize < 20_000+maxStep*indexStride; literalSize++ {
+		for name, match := range map[string][]byte{
+			"kept": previous[literalSize:], "moved": previous[3:], "zeros": zeroPage[:],
+		} {
+			current := make([]byte, pageSize)
+			_, _ = source.Read(current)
+			copy(current[literalSize:], match[:matchSize])
+			patch := new(Encoder).Encode(nil, previous, current)
+			require.Less(t, len(patch), pageSize-matchSize+32, "%s after %d bytes", name, literalSize)
+			require.True(t, bytes.Equal(current, applyPatch(t, pageSize, previous, patch)))
+		}
+	}
+}
