@@ -22,6 +22,9 @@ func init() {
 	}
 }
 
+// heapSampleBytes is the interval of the heap profile. At Go's default, most buffers of a large transaction are sampled.
+const heapSampleBytes = 4 << 20
+
 func newNodeCommand() *cobra.Command {
 	var configPath string
 	var overrides []string
@@ -43,6 +46,7 @@ func newNodeCommand() *cobra.Command {
 			repeatedStop, stopWatching := watchRepeatedSignal(command.Context())
 			defer stopWatching()
 			machine := resource.Capacities{}.ApplyDefaults()
+			runtime.MemProfileRate = heapSampleBytes
 			go resource.LimitRuntimeMemory(command.Context(), machine.MemoryBytes, engine.GetMappedHeapBytes)
 			go resource.AdjustProcessors(command.Context(), machine.CPUs, engine.CountUnyieldingStatements, runtime.GOMAXPROCS)
 			return node.Run(command.Context(), settings, getVersion(), node.Environment{Capacities: machine, RepeatedStop: repeatedStop})

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/bits"
+	"sync"
 
 	sqlitevfs "github.com/ncruces/go-sqlite3/vfs"
 
@@ -53,12 +55,14 @@ func (f *tempFile) ReadAt(buffer []byte, offset int64) (int, error) {
 
 func (f *tempFile) WriteAt(data []byte, offset int64) (int, error) {
 	f.files.getTask().Poll() // The sorter merges its runs within one instruction.
+	previousSize := f.size
 	if end := offset + int64(len(data)); end > f.size {
 		if err := f.grow(end); err != nil {
 			return 0, f.files.recordError(err)
 		}
 	}
 	if f.disk == nil {
+		clear(f.memory[min(previousSize, offset):offset])
 		return copy(f.memory[offset:], data), nil
 	}
 	count, err := f.disk.WriteAt(data, offset)
@@ -84,24 +88,43 @@ func (f *tempFile) grow(size int64) error {
 	return nil
 }
 
-// growBuffer extends the file's memory to size, and reports whether the limits and the connection's allowance permit that.
+// growBuffer extends the file's memory to size, and reports whether the limits and the connection's allowance permit
+// that. The caller must overwrite the new bytes, which may be those of another tenant.
 func (f *tempFile) growBuffer(size int64) bool {
 	if oldCapacity := int64(cap(f.memory)); size > oldCapacity {
-		capacity := min(max(size, 2*oldCapacity), tempMemoryBytes)
+		sizeClass := bits.Len64(uint64(size - 1))
 		limit := f.files.main.database.options.Limits.MemoryBytes / tempMemoryDivisor
-		if size > capacity || !f.files.watchdog.chargeBuffer(capacity-oldCapacity, limit) {
+		if size > tempMemoryBytes || !f.files.watchdog.chargeBuffer(1<<sizeClass-oldCapacity, limit) {
 			return false
 		}
-		f.memory = append(make([]byte, 0, capacity), f.memory...)
+		larger := append(takeTempBuffer(sizeClass), f.memory...)
+		recycleTempBuffer(f.memory)
+		f.memory = larger
 	}
 	f.memory = f.memory[:size]
-	clear(f.memory[f.size:])
 	return true
 }
 
 func (f *tempFile) releaseBuffer() {
 	f.files.watchdog.releaseBuffer(int64(cap(f.memory)))
+	recycleTempBuffer(f.memory)
 	f.memory = nil
+}
+
+// tempBufferPools has a pool for each capacity, indexed by its binary logarithm.
+var tempBufferPools [64]sync.Pool
+
+func takeTempBuffer(sizeClass int) []byte {
+	if recycled, ok := tempBufferPools[sizeClass].Get().(*[]byte); ok {
+		return (*recycled)[:0]
+	}
+	return make([]byte, 0, 1<<sizeClass)
+}
+
+func recycleTempBuffer(buffer []byte) {
+	if cap(buffer) > 0 {
+		tempBufferPools[bits.TrailingZeros(uint(cap(buffer)))].Put(new(buffer))
+	}
 }
 
 func (f *tempFile) getDiskSize() int64 {
