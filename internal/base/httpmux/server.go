@@ -12,6 +12,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"sync"
+	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/parallel"
@@ -125,6 +126,12 @@ type responseWriter struct {
 }
 
 func (w *responseWriter) Header() http.Header { return w.header }
+
+// SetReadDeadline does nothing, because the whole body has arrived.
+func (*responseWriter) SetReadDeadline(time.Time) error { return nil }
+
+// SetWriteDeadline does nothing, because the Client's caller cancels a request whose reader makes no progress.
+func (*responseWriter) SetWriteDeadline(time.Time) error { return nil }
 
 func (w *responseWriter) WriteHeader(statusCode int) {
 	if w.buffer == nil {

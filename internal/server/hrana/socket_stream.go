@@ -134,6 +134,9 @@ type messageResponse struct {
 
 func (r *messageResponse) Header() http.Header { return r.header }
 
+// SetWriteDeadline does nothing, because Write never waits.
+func (*messageResponse) SetWriteDeadline(time.Time) error { return nil }
+
 // WriteHeader cannot refuse the memory of the body, because the request may have committed.
 func (r *messageResponse) WriteHeader(statusCode int) {
 	length, _ := strconv.Atoi(r.header.Get("Content-Length"))
