@@ -2,7 +2,6 @@ package sqlapi
 
 import (
 	"context"
-	"encoding/json"
 	"net/http"
 	"strconv"
 	"sync"
@@ -40,8 +39,7 @@ func (h *Handler) PrepareListenerClose() { h.sqlServer.Failures.Close() }
 // beginDelivery returns the Delivery of a SQL request over HTTP.
 func (h *Handler) beginDelivery(c *gateway.Call) (delivery hrana.Delivery) {
 	if c.FromPeer {
-		_ = json.Unmarshal([]byte(c.Request.Header.Get(deliveryHeader)), &delivery) // A peer has encoded it.
-		return delivery
+		return hrana.ParseDelivery(c.Request.Header.Get(deliveryHeader))
 	}
 	sender := h.digestSender(c)
 	connection := inbound.WatchConnection(c.GetContext(), func(id uint64) { h.recordInterruption(id, sender) })
@@ -51,8 +49,7 @@ func (h *Handler) beginDelivery(c *gateway.Call) (delivery hrana.Delivery) {
 }
 
 func (h *Handler) addDeliveryHeader(c *gateway.Call, header http.Header) {
-	encoded, _ := json.Marshal(h.beginDelivery(c)) // It has only strings and integers.
-	header.Set(deliveryHeader, string(encoded))
+	header[deliveryHeader] = []string{h.beginDelivery(c).Encode()}
 }
 
 // digestSender returns the hrana.Delivery.Sender of c. An expired token keeps its sender.
