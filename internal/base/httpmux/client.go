@@ -1,6 +1,7 @@
 package httpmux
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,6 +28,8 @@ var ErrRefused = fmt.Errorf("%w: the server is stopping", ErrRetired)
 // Client sends requests over one connection. It is safe for concurrent use.
 type Client struct {
 	connection framedConn
+	// emptyChannels holds those of the responses that have ended.
+	emptyChannels sync.Pool
 
 	mutex      sync.Mutex
 	lastID     uint64
@@ -39,6 +42,8 @@ type Client struct {
 // NewClient takes over connection, whose other end is passed to ServeConn.
 func NewClient(connection net.Conn) *Client {
 	c := &Client{connection: newFramedConn(connection), pending: map[uint64]chan frame{}, receivedAt: time.Now()}
+	// One more than the window, for the frame that ends the response.
+	c.emptyChannels.New = func() any { return make(chan frame, windowFrameCount+1) }
 	go c.readResponses()
 	time.AfterFunc(silenceTimeout, c.retireIfSilent)
 	return c
@@ -46,31 +51,40 @@ func NewClient(connection net.Conn) *Client {
 
 // RoundTrip implements http.RoundTripper for a request with a ContentLength from 1 to MaxBodyBytes.
 func (c *Client) RoundTrip(request *http.Request) (*http.Response, error) {
-	defer request.Body.Close()
-	buffer := appendString(newFrameBuffer(512+int(request.ContentLength)), request.Method)
-	buffer = appendHeader(appendString(buffer, request.URL.RequestURI()), request.Header)
-	buffer = append(buffer, make([]byte, request.ContentLength)...)
-	if _, err := io.ReadFull(request.Body, buffer[len(buffer)-int(request.ContentLength):]); err != nil {
+	body, err := c.sendRequest(request)
+	if err != nil {
 		return nil, err
-	}
-	// One more than the window, for the frame that ends the response.
-	body := &responseBody{client: c, ctx: request.Context(), frames: make(chan frame, windowFrameCount+1)}
-	if body.id = c.addRequest(body.frames); body.id == 0 || c.connection.sendBuffer(frameRequest, body.id, buffer) != nil {
-		return nil, ErrRetired
 	}
 	if err := body.receiveFrame(); err != nil {
 		return nil, errors.Join(err, body.Close())
 	}
 	decoder := chain.NewDecoder(body.unread)
 	response := &http.Response{StatusCode: int(decoder.ReadUvarint()), Request: request, Body: body, ContentLength: -1}
-	response.Header = readHeader(decoder)
-	if body.unread = decoder.ReadBytes(decoder.Len()); decoder.Err() != nil {
-		return nil, errors.Join(decoder.Err(), body.Close())
+	response.Header, body.unread, err = cutHeader(decoder.ReadBytes(decoder.Len()))
+	if err = cmp.Or(decoder.Err(), err); err != nil {
+		return nil, errors.Join(err, body.Close())
 	}
 	if length, err := strconv.ParseInt(response.Header.Get("Content-Length"), 10, 64); err == nil {
 		response.ContentLength = length
 	}
 	return response, nil
+}
+
+func (c *Client) sendRequest(request *http.Request) (*responseBody, error) {
+	defer request.Body.Close()
+	memory := frameMemories.Get().(*frameMemory)
+	defer frameMemories.Put(memory)
+	buffer := appendString(memory.beginFrame(), request.Method)
+	buffer = appendHeader(appendString(buffer, request.URL.RequestURI()), request.Header)
+	buffer = append(buffer, make([]byte, request.ContentLength)...)
+	if _, err := io.ReadFull(request.Body, buffer[len(buffer)-int(request.ContentLength):]); err != nil {
+		return nil, err
+	}
+	body := &responseBody{client: c, ctx: request.Context(), frames: c.emptyChannels.Get().(chan frame)}
+	if body.id = c.addRequest(body.frames); body.id == 0 || c.connection.sendBuffer(frameRequest, body.id, buffer) != nil {
+		return nil, ErrRetired
+	}
+	return body, nil
 }
 
 // addRequest returns zero if the Client is retired.
@@ -160,6 +174,7 @@ func (b *responseBody) receiveFrame() error {
 			b.client.connection.sendSignal(frameCredit, b.id)
 		case frameEnd:
 			b.hasEnded = true
+			b.client.emptyChannels.Put(b.frames)
 		case frameRefusal:
 			return ErrRefused
 		default:

@@ -10,6 +10,7 @@ import (
 	"math"
 	"net"
 	"net/http"
+	"sync"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/coalesce"
@@ -59,10 +60,13 @@ func newFramedConn(connection net.Conn) framedConn {
 	return framedConn{coalesce.NewConn(connection, math.MaxInt), bufio.NewReaderSize(connection, readBufferBytes)}
 }
 
-// newFrameBuffer returns a buffer for sendBuffer, to which the payload is appended.
-func newFrameBuffer(payloadBytes int) []byte {
-	return make([]byte, frameHeaderBytes, frameHeaderBytes+payloadBytes)
-}
+// frameMemory holds a typical frame until sendBuffer has copied it.
+type frameMemory [4 << 10]byte
+
+var frameMemories = sync.Pool{New: func() any { return new(frameMemory) }}
+
+// beginFrame returns a buffer for sendBuffer, to which the payload is appended.
+func (m *frameMemory) beginFrame() []byte { return m[:frameHeaderBytes] }
 
 func (c framedConn) sendBuffer(kind frameKind, id uint64, buffer []byte) error {
 	binary.BigEndian.PutUint32(buffer, uint32(len(buffer)-frameHeaderBytes))
@@ -74,7 +78,7 @@ func (c framedConn) sendBuffer(kind frameKind, id uint64, buffer []byte) error {
 
 // sendSignal sends a frame without a payload. If that fails, so does the next read.
 func (c framedConn) sendSignal(kind frameKind, id uint64) {
-	_ = c.sendBuffer(kind, id, newFrameBuffer(0))
+	_ = c.sendBuffer(kind, id, make([]byte, frameHeaderBytes))
 }
 
 func (c framedConn) readFrame() (frame, error) {
@@ -96,9 +100,7 @@ func appendString(buffer []byte, text string) []byte {
 	return append(binary.AppendUvarint(buffer, uint64(len(text))), text...)
 }
 
-func readString(decoder *chain.Decoder) string {
-	return string(decoder.ReadBytes(decoder.ReadCount(1)))
-}
+func readBytes(decoder *chain.Decoder) []byte { return decoder.ReadBytes(decoder.ReadCount(1)) }
 
 // appendHeader appends pairs of a name and a value, and then an empty name.
 func appendHeader(buffer []byte, header http.Header) []byte {
@@ -110,10 +112,30 @@ func appendHeader(buffer []byte, header http.Header) []byte {
 	return appendString(buffer, "")
 }
 
-func readHeader(decoder *chain.Decoder) http.Header {
-	header := http.Header{}
-	for name := readString(decoder); name != ""; name = readString(decoder) {
-		header[name] = append(header[name], readString(decoder))
+// cutHeader returns the header at the start of data, whose strings share one allocation, and the rest of data.
+func cutHeader(data []byte) (header http.Header, rest []byte, err error) {
+	count, decoder := 0, chain.NewDecoder(data)
+	for ; len(readBytes(decoder)) > 0; count++ {
+		readBytes(decoder)
 	}
-	return header
+	if decoder.Err() != nil {
+		return nil, nil, decoder.Err()
+	}
+	text := string(data[:len(data)-decoder.Len()])
+	decoder = chain.NewDecoder(data)
+	readText := func() string {
+		length := len(readBytes(decoder))
+		end := len(data) - decoder.Len()
+		return text[end-length : end]
+	}
+	header, values := make(http.Header, count), make([]string, count)
+	for index := range values {
+		name := readText()
+		if values[index] = readText(); header[name] == nil {
+			header[name] = values[index : index+1 : index+1]
+		} else {
+			header[name] = append(header[name], values[index])
+		}
+	}
+	return header, data[len(text):], nil
 }

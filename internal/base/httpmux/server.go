@@ -2,6 +2,7 @@ package httpmux
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"io"
@@ -25,10 +26,10 @@ const maxIdleWorkers = 256
 func ServeConn(ctx context.Context, connection net.Conn, handler http.Handler, begin func() (end func(), ok bool)) {
 	workers := parallel.NewWorkers(maxIdleWorkers)
 	defer workers.Close()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	s := &server{connection: newFramedConn(connection), handler: handler, running: map[uint64]*responseWriter{}}
-	context.AfterFunc(ctx, func() { _ = s.connection.Close() })
+	defer s.close()
+	defer context.AfterFunc(ctx, func() { _ = s.connection.Close() })()
+	ctx = context.WithoutCancel(ctx) // Each request would otherwise lock ctx twice.
 	for next, err := s.connection.readFrame(); err == nil; next, err = s.connection.readFrame() {
 		if next.kind != frameRequest {
 			s.applySignal(next)
@@ -50,6 +51,15 @@ type server struct {
 
 	mutex   sync.Mutex
 	running map[uint64]*responseWriter
+}
+
+func (s *server) close() {
+	s.mutex.Lock()
+	for _, writer := range s.running {
+		writer.cancel()
+	}
+	s.mutex.Unlock()
+	go s.connection.Close() // The closing alert of TLS can wait for the network.
 }
 
 func (s *server) addRequest(ctx context.Context, id uint64) *responseWriter {
@@ -83,6 +93,8 @@ func (s *server) applySignal(signal frame) {
 
 func (s *server) serveRequest(writer *responseWriter, payload []byte) {
 	defer s.removeRequest(writer)
+	writer.memory = frameMemories.Get().(*frameMemory)
+	defer frameMemories.Put(writer.memory)
 	defer func() {
 		recovered := recover()
 		if recovered != nil {
@@ -103,13 +115,13 @@ func (s *server) serveRequest(writer *responseWriter, payload []byte) {
 
 func decodeRequest(payload []byte) (request http.Request, err error) {
 	decoder := chain.NewDecoder(payload)
-	request.Method, request.RequestURI = readString(decoder), readString(decoder)
-	request.Header = readHeader(decoder)
-	request.ContentLength = int64(decoder.Len())
-	request.Body = io.NopCloser(bytes.NewReader(decoder.ReadBytes(decoder.Len())))
-	if err = decoder.Err(); err == nil {
-		request.URL, err = url.ParseRequestURI(request.RequestURI)
+	request.Method, request.RequestURI = decoder.ReadString(), decoder.ReadString()
+	header, body, err := cutHeader(decoder.ReadBytes(decoder.Len()))
+	if err = cmp.Or(decoder.Err(), err); err != nil {
+		return request, err
 	}
+	request.Header, request.ContentLength, request.Body = header, int64(len(body)), io.NopCloser(bytes.NewReader(body))
+	request.URL, err = url.ParseRequestURI(request.RequestURI)
 	return request, err
 }
 
@@ -123,6 +135,7 @@ type responseWriter struct {
 	window chan struct{}
 	// buffer is the next frame. It is nil before WriteHeader.
 	buffer []byte
+	memory *frameMemory
 }
 
 func (w *responseWriter) Header() http.Header { return w.header }
@@ -135,7 +148,7 @@ func (*responseWriter) SetWriteDeadline(time.Time) error { return nil }
 
 func (w *responseWriter) WriteHeader(statusCode int) {
 	if w.buffer == nil {
-		w.buffer = appendHeader(binary.AppendUvarint(newFrameBuffer(1<<10), uint64(statusCode)), w.header)
+		w.buffer = appendHeader(binary.AppendUvarint(w.memory.beginFrame(), uint64(statusCode)), w.header)
 	}
 }
 

@@ -22,6 +22,9 @@ const (
 // forwardedHeaders must not include Idempotency-Key, with which http.Transport repeats a POST.
 var forwardedHeaders = []string{"Authorization", "Content-Type", "Prefer", client.QueryTimeoutHeader}
 
+// forwardedHeaderCount covers the headers of a forwarded request, with those that package peer adds.
+const forwardedHeaderCount = 12
+
 // maxSocketBufferBytes is how much of a relayed response Linux may hold for this node, by default.
 const maxSocketBufferBytes = 6 << 20
 
@@ -81,6 +84,7 @@ func (g *Gateway) newForwardedRequest(c *Call, nodeURL string) (*http.Request, e
 	if err != nil {
 		return nil, err
 	}
+	request.Header = make(http.Header, forwardedHeaderCount)
 	for _, name := range forwardedHeaders {
 		if values, found := c.Request.Header[name]; found {
 			request.Header[name] = values
