@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
 )
@@ -26,10 +27,16 @@ type envelopeScanner struct {
 	reader *bufio.Reader
 }
 
+// envelopeReaders keeps refusals cheap, which decides how much work an overloaded node completes.
+var envelopeReaders = sync.Pool{New: func() any { return bufio.NewReader(nil) }}
+
 // scanEnvelope reads a body of any size in constant memory, without validating its statements.
 // It fails as soon as it finds that the body does not continue an open transaction.
 func scanEnvelope(reader io.Reader, format Format) (_ envelope, isValid bool) {
-	s := envelopeScanner{reader: bufio.NewReader(reader)}
+	s := envelopeScanner{reader: envelopeReaders.Get().(*bufio.Reader)}
+	s.reader.Reset(reader)
+	defer envelopeReaders.Put(s.reader)
+	defer s.reader.Reset(nil)
 	if format.Encoding == Protobuf {
 		isValid = s.scanProtobuf()
 	} else {

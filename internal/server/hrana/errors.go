@@ -52,7 +52,9 @@ func GetStatusCode(err error) int {
 // WriteError sends err as the response to a whole request, in the form that
 // every libSQL driver reads: JavaScript needs message and code, and Go needs error.
 func WriteError(writer http.ResponseWriter, err error) {
-	message := appendQuoted(nil, getErrorMessage(err))
-	body := fmt.Appendf(nil, `{"code":%s,"message":%s,"error":%[2]s}`, appendQuoted(nil, getErrorCode(err)), message)
+	message := getErrorMessage(err)
+	body := appendQuoted(append(make([]byte, 0, 2*len(message)+64), `{"code":`...), getErrorCode(err))
+	body = appendQuoted(append(body, `,"message":`...), message)
+	body = append(appendQuoted(append(body, `,"error":`...), message), '}')
 	writeResponse(writer, GetStatusCode(err), JSON, &responseBuffer{tail: body})
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 
@@ -18,6 +19,8 @@ const (
 	// Beyond maxRefusedResultCount the response lacks results, which makes a driver discard the stream.
 	maxRefusedResultCount = 4096
 )
+
+var prefixBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // FailedBody is what a node has learned of a body over HTTP that failed as a whole.
 type FailedBody struct {
@@ -44,10 +47,15 @@ func (d *endDetector) Read(buffer []byte) (int, error) {
 // ReadFailedBody reads no more than it needs. If the body is incomplete, reader must keep returning an error other than io.EOF.
 func ReadFailedBody(reader io.Reader, format Format) FailedBody {
 	source, body := &endDetector{source: reader}, FailedBody{format: format}
-	prefix, _ := io.ReadAll(io.LimitReader(source, maxDecodedRefusalBytes+1)) // The scan meets the error again.
+	buffer := prefixBuffers.Get().(*bytes.Buffer)
+	defer prefixBuffers.Put(buffer)
+	buffer.Reset()
+	_, _ = buffer.ReadFrom(io.LimitReader(source, maxDecodedRefusalBytes+1)) // The scan meets the error again.
+	prefix := buffer.Bytes()
 	body.envelope, body.isScanned = scanEnvelope(io.MultiReader(bytes.NewReader(prefix), source), format)
 	if body.isWhole = source.hasEnded; body.isScanned && len(prefix) <= maxDecodedRefusalBytes {
-		if decoded, err := decodeBody(prefix, format, new(resource.Allowance), new(timeslice.Task)); err == nil && decoded.isOnlyEnd() {
+		decoded, err := decodeBody(bytes.Clone(prefix), format, new(resource.Allowance), new(timeslice.Task))
+		if err == nil && decoded.isOnlyEnd() {
 			body.end = &decoded
 		}
 	}
