@@ -56,7 +56,8 @@ func NewAuthenticator(adminToken, clusterSecret string, tokenKeys []string, wall
 	return authenticator
 }
 
-func hashToken(token string) digest { return sha256.Sum256([]byte(token)) }
+// hashToken copies a token of a usual length to the stack, where a conversion would allocate.
+func hashToken(token string) digest { return sha256.Sum256(append(make([]byte, 0, 768), token...)) }
 
 func isEqual(first, second digest) bool { return subtle.ConstantTimeCompare(first[:], second[:]) == 1 }
 

@@ -65,6 +65,8 @@ type Call struct {
 	// isUploadInterrupted fails the reads of the body.
 	isUploadInterrupted atomic.Bool
 	reservations        []Reservation
+	// owner caches GetOwner.
+	owner resource.Owner
 	// Memory counts what a SQL request holds until its response is written.
 	Memory resource.Allowance
 	// Decoding schedules the copying and decoding of a large SQL request.
@@ -86,12 +88,14 @@ func (c *Call) GetContext() context.Context { return c.Request.Context() }
 // GetScope returns whose limits the call counts against.
 func (c *Call) GetScope() Scope { return SelectScope(c.Identity, c.TenantName) }
 
-// GetOwner returns whose share of the node's resources the call uses.
+// GetOwner returns whose share of the node's resources the call uses. The call must be authenticated.
 func (c *Call) GetOwner() resource.Owner {
-	if c.OnlyAuthorizes {
-		return c.GetScope().GetOwner() + "/authorization" // The requests that it checks may have used up their share.
+	if c.owner == "" {
+		if c.owner = c.GetScope().GetOwner(); c.OnlyAuthorizes {
+			c.owner += "/authorization" // The requests that it checks may have used up their share.
+		}
 	}
-	return c.GetScope().GetOwner()
+	return c.owner
 }
 
 func (c *Call) getClientAddress() string {
