@@ -46,3 +46,24 @@ func TestScans(t *testing.T) {
 		})
 	}
 }
+
+// TestShortRequests has 2,000 clients of one tenant send statements that are too short to need a slot.
+func TestShortRequests(t *testing.T) {
+	const clientCount = 2000
+	for name, sql := range map[string]string{
+		"reads":  "SELECT sum(length(body)) FROM (SELECT body FROM items LIMIT 500)",
+		"writes": "REPLACE INTO items VALUES (-1 - abs(random() % 1000), 0, hex(randomblob(200)))",
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t, clusterOptions{})
+			offender := f.importOffenders(1, 1e6, adminapi.AccessReadWrite)[0]
+			f.measureNeighbors(func() {
+				tally := f.runClients(clientCount, loadDuration, func(ctx context.Context, _ int) outcome {
+					return offender.executeSQL(ctx, sql)
+				})
+				f.checkOutcomes(tally)
+				f.checkAtLeast("completed statements", tally.countOutcomes(outcomeSuccess), clientCount)
+			})
+		})
+	}
+}
