@@ -6,6 +6,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -57,6 +58,9 @@ func (f *benchFlags) register(flags *pflag.FlagSet, scenario bench.Scenario) {
 		flags.DurationVar(&o.PollInterval, "poll-interval", o.PollInterval,
 			"time between polls of a node's positions, if above 20ms; it adds to the measured lag")
 	}
+	if slices.Contains([]string{"one-server", "workloads", "churn", "fork-burst"}, scenario.Name) {
+		flags.StringVar(&o.ProfileDirectory, "profile-dir", "", "directory in which to save the nodes' CPU profiles")
+	}
 	f.registerScenarioFlags(flags, scenario.Name)
 }
 
@@ -66,8 +70,6 @@ func (f *benchFlags) registerScenarioFlags(flags *pflag.FlagSet, scenarioName st
 		flags.Func(name, fmt.Sprintf("`SIZE` of %s (default %s)", subject, humanize.Bytes(uint64(o.SizeBytes))), f.parseSize)
 	}
 	switch scenarioName {
-	case "one-server", "workloads":
-		flags.StringVar(&o.ProfileDirectory, "profile-dir", "", "directory in which to save the nodes' CPU profiles")
 	case "bulk":
 		registerSize("size", "the bulk transaction")
 	case "restore":

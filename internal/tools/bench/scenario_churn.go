@@ -12,6 +12,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/tools/bench/load"
+	"bilberry.dev/bilberry/internal/tools/bench/service"
 	"bilberry.dev/bilberry/internal/tools/workload"
 )
 
@@ -30,11 +31,29 @@ func (t *trial) buildNeighbours(firstIndex, count int) (tenants []workload.Tenan
 	return tenants
 }
 
-// operationLog collects the operations of concurrent clients.
+// runOperations runs perform beside the load of neighbours, and measures the cluster meanwhile.
+func (t *trial) runOperations(ctx context.Context, neighbours []workload.Tenant, perform func(context.Context, *operationLog)) error {
+	log := new(operationLog)
+	actions := []action{t.measureFleet, func(ctx context.Context, run *load.Run) error {
+		log.run = run
+		perform(ctx, log)
+		t.result.Load.Operations = log.operations
+		return ctx.Err()
+	}}
+	if t.ProfileDirectory != "" {
+		actions = append(actions, (&costMeter{trial: t, cpuSampleCounts: map[service.CPUCategory]float64{}}).profileNodes)
+	}
+	_, err := t.applyLoad(ctx, neighbours, actions...)
+	t.result.Metrics = append(t.result.Metrics, log.metrics...)
+	return err
+}
+
+// operationLog collects the operations of concurrent clients, and the metrics of their whole.
 type operationLog struct {
 	run        *load.Run
 	mutex      sync.Mutex
 	operations []Operation
+	metrics    Metrics
 }
 
 // timeOperation records the duration and the error of perform, and reports whether that succeeded.
@@ -63,14 +82,11 @@ func (t *trial) runChurn(ctx context.Context) error {
 		return err
 	}
 	var created []string
-	_, err := t.applyLoad(ctx, neighbours, func(ctx context.Context, run *load.Run) error {
-		log := &operationLog{run: run}
-		created = t.runClosedLoop(run, "creations", t.Duration/2, func(name string) bool {
+	err := t.runOperations(ctx, neighbours, func(ctx context.Context, log *operationLog) {
+		created = t.runClosedLoop(log, "creations", t.Duration/2, func(name string) bool {
 			return log.timeOperation(ctx, "create", func(ctx context.Context) error { return t.createEmpty(ctx, name) })
 		})
-		t.runClosedLoop(run, "cycles", t.Duration, func(name string) bool { return t.runCycle(ctx, log, name) })
-		t.result.Load.Operations = log.operations
-		return ctx.Err()
+		t.runClosedLoop(log, "cycles", t.Duration, func(name string) bool { return t.runCycle(ctx, log, name) })
 	})
 	if err != nil {
 		return err
@@ -79,10 +95,10 @@ func (t *trial) runChurn(ctx context.Context) error {
 }
 
 // runClosedLoop has each client call perform with new names until end, and returns the names for which it succeeded.
-func (t *trial) runClosedLoop(run *load.Run, label string, end time.Duration, perform func(name string) bool) (names []string) {
+func (t *trial) runClosedLoop(log *operationLog, label string, end time.Duration, perform func(name string) bool) (names []string) {
 	var mutex sync.Mutex
 	var clients sync.WaitGroup
-	start := run.GetElapsed()
+	run, start := log.run, log.run.GetElapsed()
 	for client := range t.ClientCount {
 		clients.Go(func() {
 			for index := 0; index == 0 || run.GetElapsed() < end; index++ {
@@ -95,7 +111,7 @@ func (t *trial) runClosedLoop(run *load.Run, label string, end time.Duration, pe
 		})
 	}
 	clients.Wait()
-	t.result.Metrics.add(label+"_per_s", float64(len(names))/(run.GetElapsed()-start).Seconds())
+	log.metrics.add(label+"_per_s", float64(len(names))/(run.GetElapsed()-start).Seconds())
 	return names
 }
 

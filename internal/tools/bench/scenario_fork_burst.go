@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 
-	"bilberry.dev/bilberry/internal/tools/bench/load"
 	"bilberry.dev/bilberry/internal/tools/workload"
 )
 
@@ -34,8 +33,8 @@ func (t *trial) runForkBurst(ctx context.Context) error {
 		pointsBySource[point.tenant] = point
 	}
 	checks := make([]restoreCheck, t.TenantCount)
-	_, err = t.applyLoad(ctx, neighbours, func(ctx context.Context, run *load.Run) error {
-		log, start := &operationLog{run: run}, run.GetElapsed()
+	err = t.runOperations(ctx, neighbours, func(ctx context.Context, log *operationLog) {
+		start := log.run.GetElapsed()
 		var forks sync.WaitGroup
 		for index := range checks {
 			forks.Go(func() {
@@ -49,9 +48,7 @@ func (t *trial) runForkBurst(ctx context.Context) error {
 			})
 		}
 		forks.Wait()
-		t.result.Metrics.add("burst_s", (run.GetElapsed() - start).Seconds())
-		t.result.Load.Operations = log.operations
-		return ctx.Err()
+		log.metrics.add("burst_s", (log.run.GetElapsed() - start).Seconds())
 	})
 	if err != nil {
 		return err
