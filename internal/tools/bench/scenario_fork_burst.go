@@ -21,7 +21,7 @@ func (t *trial) runForkBurst(ctx context.Context) error {
 		sources[index] = t.getPopulation().BuildTenant(index, workload.ClassDormant, float64(t.SizeBytes), 0, workload.Burst{})
 	}
 	neighbours := t.buildNeighbours(len(sources), max(1, t.TenantCount/forksPerNeighbour))
-	if err := t.createTenants(ctx, slices.Concat(sources, neighbours)); err != nil {
+	if err := runConcurrently(ctx, slices.Concat(sources, neighbours), idleSetupConcurrency, t.createTenant); err != nil {
 		return err
 	}
 	points, err := t.commitToEach(ctx, sources)
