@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"runtime"
 	"runtime/metrics"
 	"sync"
 	"sync/atomic"
@@ -10,6 +9,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/resource"
+	"bilberry.dev/bilberry/internal/base/timeslice"
 )
 
 // Goroutines have no priorities, so the log, the stream writer and a quiet tenant's request wait behind every runnable
@@ -125,10 +125,12 @@ func (q *admissionQueue) addRequest(caller Scope) (outcome chan error, isFirst b
 	return outcome, !q.isDispatching.Swap(true)
 }
 
-// dispatchRequests follows the pace of the cores: after each batch it yields to the goroutines that are runnable.
+// dispatchRequests starts a batch whenever a core has run out of work, so the network is polled between batches.
 func (q *admissionQueue) dispatchRequests() {
+	idle := timeslice.NewIdleWaiter()
+	defer idle.Close()
 	for isWaiting := true; isWaiting; {
-		runtime.Gosched()
+		idle.WaitUntilIdle()
 		room := max(q.maxRunnableCount, q.burstCount-q.requests.GetUsage()) - q.countRunnable()
 		isWaiting = q.startBatch(max(room, 1))
 	}
