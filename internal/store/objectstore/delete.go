@@ -16,13 +16,14 @@ import (
 )
 
 const (
-	// maxDeleteBatchSize is S3's limit on the keys of one DeleteObjects request.
-	maxDeleteBatchSize = 1000
+	// maxDeleteBatchSize is a fifth of S3's limit. A store answers only after the last key, so
+	// this size lets one that deletes 14 keys a second stay within defaultProgressTimeout.
+	maxDeleteBatchSize = 200
 	// overwriteAfterFailureCount is the number of partly failed attempts after which overwriteUndeletable runs.
 	overwriteAfterFailureCount = 3
 )
 
-// Delete implements Store, with one request per endpoint and 1,000 keys.
+// Delete implements Store, with one request per endpoint and maxDeleteBatchSize keys.
 func (c *Client) Delete(ctx context.Context, keys ...string) error {
 	objectsByEndpoint := map[*endpoint][]types.ObjectIdentifier{}
 	for _, key := range keys {
