@@ -12,7 +12,6 @@ import (
 	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/tools/devcluster"
 	"bilberry.dev/bilberry/internal/tools/emulator"
-	"bilberry.dev/bilberry/internal/tools/emulator/emulatortest"
 )
 
 const (
@@ -23,8 +22,8 @@ const (
 // BenchmarkRecovery measures from the start of `cluster recover` until every tenant has
 // acknowledged a write, on three new nodes and a store with the latency of S3. Run it with -benchtime 1x.
 func BenchmarkRecovery(b *testing.B) {
-	target := emulatortest.Start(b, emulator.ProfileS3, 1)
-	f := startFixtureWithTarget(b, devcluster.Options{}, devcluster.StoreInfo{URL: target.URL, Credentials: emulatortest.Credentials})
+	original, target := startStores(b, emulator.ProfileNone, 1)[0], startStores(b, emulator.ProfileS3, 2)[1]
+	f := startFixtureWithTarget(b, devcluster.Options{StoreURL: original.URL, StoreCredentials: original.Credentials}, target)
 	var names []string
 	for index := range benchmarkTenantCount {
 		names = append(names, fmt.Sprintf("tenant-%d", index))

@@ -3,10 +3,12 @@ package mirror_test
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -19,7 +21,6 @@ import (
 	"bilberry.dev/bilberry/internal/server/client"
 	"bilberry.dev/bilberry/internal/store/layout"
 	"bilberry.dev/bilberry/internal/tools/devcluster"
-	"bilberry.dev/bilberry/internal/tools/devcluster/clustertest"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 )
 
@@ -204,14 +205,31 @@ func TestEveryTenantIsAnExactPrefixInACopyThatWasListedAndFetchedUnderLoad(t *te
 	f.requireExactPrefixes(report)
 }
 
-// TestDisasterBetweenExternalStores needs `.ci/with-store` for the target, and BILBERRY_TEST_SOURCE_S3_URL with the same credentials.
 func TestDisasterBetweenExternalStores(t *testing.T) {
-	sourceURL := os.Getenv("BILBERRY_TEST_SOURCE_S3_URL")
-	if sourceURL == "" {
+	if os.Getenv("BILBERRY_TEST_SOURCE_S3_URL") == "" {
 		t.Skip("BILBERRY_TEST_SOURCE_S3_URL is not set")
 	}
-	target := clustertest.ReserveExternalStore(t)
-	t.Setenv("BILBERRY_TEST_S3_URL", sourceURL)
-	source := clustertest.ReserveExternalStore(t)
-	startFixtureWithTarget(t, devcluster.Options{Settings: busySettings, StoreURL: source.URL, StoreCredentials: source.Credentials}, target).runDisaster()
+	startPortableFixture(t, devcluster.Options{Settings: busySettings}).runDisaster()
+}
+
+func TestMirrorProcessThatResumesAfterARecoveryChangesNoObject(t *testing.T) {
+	f := startPortableFixture(t, devcluster.Options{Settings: busySettings})
+	command := f.newMirrorCommand("--gc-grace", "1s")
+	waitForExit := f.startProcess(command)
+	names, stopLoad := f.startWriters()
+	f.waitUntil(func() error {
+		_, err := f.restoreFrom(f.target, names[0]+"-shared-0-child")
+		return err
+	})
+	require.NoError(t, command.Process.Signal(syscall.SIGSTOP))
+	f.recoverTarget()
+	recovered := f.listSettledETags(f.openTarget())
+	// The original still runs, so the process has changes to copy.
+	require.NoError(t, command.Process.Signal(syscall.SIGCONT))
+	require.ErrorContains(t, waitForExit(), "exit status 8")
+	stopLoad()
+	current := f.listSettledETags(f.openTarget())
+	// An upload that had passed its check can add an unreferenced object.
+	maps.DeleteFunc(current, func(key, _ string) bool { return recovered[key] == "" })
+	assert.Equal(t, recovered, current)
 }

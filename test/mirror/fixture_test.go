@@ -68,6 +68,32 @@ func startFixture(t *testing.T, options devcluster.Options) *fixture {
 	return f
 }
 
+// startStores returns count stores. They are emulators with profile, unless BILBERRY_TEST_SOURCE_S3_URL is set: the first
+// is then under that URL and the others under BILBERRY_TEST_S3_URL, with the same credentials. `.ci/with-stores` sets both.
+func startStores(t testing.TB, profile string, count int) (stores []devcluster.StoreInfo) {
+	for index := range count {
+		switch sourceURL := os.Getenv("BILBERRY_TEST_SOURCE_S3_URL"); {
+		case sourceURL == "":
+			stores = append(stores, devcluster.StoreInfo{URL: emulatortest.Start(t, profile, 1).URL, Credentials: emulatortest.Credentials})
+		case index == 0:
+			stores = append(stores, clustertest.ReservePrefix(t, sourceURL))
+		default:
+			stores = append(stores, clustertest.ReserveExternalStore(t))
+		}
+	}
+	return stores
+}
+
+// startPortableFixture is startFixture for a test that controls neither store, and so also runs on external ones.
+func startPortableFixture(t testing.TB, options devcluster.Options) *fixture {
+	if test, isTest := t.(*testing.T); isTest {
+		test.Parallel()
+	}
+	stores := startStores(t, cmp.Or(options.StoreProfile, emulator.ProfileNone), 2)
+	options.StoreURL, options.StoreCredentials = stores[0].URL, stores[0].Credentials
+	return startFixtureWithTarget(t, options, stores[1])
+}
+
 func startFixtureWithTarget(t testing.TB, options devcluster.Options, target devcluster.StoreInfo) *fixture {
 	f := &fixture{t: t, target: target, histories: map[chain.TenantID][]state{}}
 	f.startCluster(options)

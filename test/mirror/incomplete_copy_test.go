@@ -1,6 +1,7 @@
 package mirror_test
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 	"testing"
@@ -34,6 +35,17 @@ func (f *fixture) editTargetManifest(id chain.TenantID, edit func(*manifest.Mani
 	data, err := manifest.Encode(m)
 	require.NoError(f.t, err)
 	f.requireSuccess(register.Overwrite(f.t.Context(), f.openTarget(), catalog.ManifestKey(id), value, 0, data))
+}
+
+// importTenant makes a tenant with the table items, whose first snapshot has an object and cannot be regenerated.
+func (f *fixture) importTenant(name string) chain.TenantID {
+	f.createTenant(name + "-template")
+	var file bytes.Buffer
+	f.requireSuccess(f.admin.ExportTenant(f.t.Context(), name+"-template", &file))
+	imported, err := f.admin.ImportTenant(f.t.Context(), name, &file, int64(file.Len()))
+	require.NoError(f.t, err)
+	f.requireSuccess(f.recordState(name))
+	return imported.ID
 }
 
 // writeNextArchive adds generations until the owner has written an archive, and returns the manifest with it.
@@ -115,7 +127,7 @@ func TestCopyWithoutAnArchiveUsesTheGenerationsOfAnEarlierManifest(t *testing.T)
 
 func TestCopyWithoutAnArchiveOrItsObjectsHasATrueReport(t *testing.T) {
 	f := startFixture(t, devcluster.Options{NodeCount: 1})
-	withoutArchive, withoutBase, withoutSegment := f.createTenant("archive"), f.createTenant("base"), f.createTenant("segment")
+	withoutArchive, withoutBase, withoutSegment := f.importTenant("archive"), f.importTenant("base"), f.createTenant("segment")
 	f.insertRows("archive", 1)
 	fork := f.forkTenant("archive", "preview", "1h")
 	firstSnapshot := layout.Snapshot.FormatKey(withoutArchive, f.readSourceManifest(withoutArchive).Generations[0].ID)
@@ -208,7 +220,7 @@ func TestRecoveredForkHasTheSharedHistoryThatOnlyTheSourceHadLost(t *testing.T) 
 
 func TestCopyWithoutAnyVersionOfAnArchiveOrItsFirstSnapshotLosesOnlyTheArchivedRange(t *testing.T) {
 	f := startFixture(t, devcluster.Options{NodeCount: 1})
-	id := f.createTenant("shop")
+	id := f.importTenant("shop")
 	firstSnapshot := layout.Snapshot.FormatKey(id, f.readSourceManifest(id).Generations[0].ID)
 	archive := f.writeNextArchive("shop", id).Archives[0]
 	f.requireSuccess(f.admin.RestoreTenant(t.Context(), "shop", chain.AtTxid(archive.Last.Txid-1)))
@@ -227,7 +239,7 @@ func TestCopyWithoutAnyVersionOfAnArchiveOrItsFirstSnapshotLosesOnlyTheArchivedR
 
 func TestCopyWithOnlyTheObjectsOfAMissingArchiveContinuesFromThose(t *testing.T) {
 	f := startFixture(t, devcluster.Options{NodeCount: 1})
-	id := f.createTenant("shop")
+	id := f.importTenant("shop")
 	last := f.insertRows("shop", 3)
 	f.compactTenants("shop")
 	keys := slices.DeleteFunc(f.listSourceKeys(), func(key string) bool { return strings.HasPrefix(key, "streams/") })

@@ -23,7 +23,6 @@ import (
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/tools/devcluster"
 	"bilberry.dev/bilberry/internal/tools/emulator"
-	"bilberry.dev/bilberry/internal/tools/emulator/emulatortest"
 )
 
 var (
@@ -46,10 +45,7 @@ func listDocumentedCommands(t *testing.T, name, heading string) (commands []stri
 
 func TestDocumentedDrillAndRecoveryWork(t *testing.T) {
 	t.Parallel()
-	var stores [3]devcluster.StoreInfo
-	for index := range stores {
-		stores[index] = devcluster.StoreInfo{URL: emulatortest.Start(t, emulator.ProfileNone, 1).URL, Credentials: emulatortest.Credentials}
-	}
+	stores := startStores(t, emulator.ProfileNone, 3)
 	original, drill := stores[0], stores[2]
 	f := startFixtureWithTarget(t, devcluster.Options{NodeCount: 1, StoreURL: original.URL, StoreCredentials: original.Credentials}, stores[1])
 	f.createTenant("shop")

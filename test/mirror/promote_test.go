@@ -66,7 +66,7 @@ func TestRunbookMovesACluster(t *testing.T) {
 	if *movedTenantCount >= 1000 {
 		options.StoreProfile = emulator.ProfileS3
 	}
-	f := startFixture(t, options)
+	f := startPortableFixture(t, options)
 	f.forEachTenant(*movedTenantCount, func(name string) error {
 		_, err := f.tryCreateTenant(name)
 		return err

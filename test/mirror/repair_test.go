@@ -50,7 +50,7 @@ func damageObjects(t *testing.T, store objectstore.Store, keys []string) {
 }
 
 func TestRepairBesideRunningNodesEndsTheLossOfEveryMirroredPoint(t *testing.T) {
-	f := startFixture(t, devcluster.Options{NodeCount: 1})
+	f := startPortableFixture(t, devcluster.Options{NodeCount: 1})
 	id := f.createTenant("shop")
 	f.writeNextArchive("shop", id)
 	f.mirrorOnce()

@@ -142,7 +142,7 @@ func TestMirrorDeletesWhatTheSourceHasReplacedOrExpired(t *testing.T) {
 }
 
 func TestNoTimestampResolvesWronglyAfterAMirrorOutageThatOutlastsTheGracePeriod(t *testing.T) {
-	f := startFixture(t, devcluster.Options{NodeCount: 1, Settings: map[string]string{"gc_grace": "1s"}})
+	f := startPortableFixture(t, devcluster.Options{NodeCount: 1, Settings: map[string]string{"gc_grace": "1s"}})
 	f.createTenant("shop")
 	f.compactTenants("shop")
 	f.mirrorOnce()

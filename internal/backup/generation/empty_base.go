@@ -16,9 +16,9 @@ const (
 	sqliteMinorFactor = 1000
 )
 
-// regenerateEmptyBase returns the base of a created tenant's first generation, or nil for any other generation.
+// RegenerateEmptyBase returns the base of a created tenant's first generation, or nil for any other generation.
 // The manifest records neither auto_vacuum nor the SQLite version, so the base's checksum selects them.
-func regenerateEmptyBase(first manifest.Generation, pageSize int) chain.PageSource {
+func RegenerateEmptyBase(first manifest.Generation, pageSize int) chain.PageSource {
 	if first.Reason != manifest.ReasonCreate || first.Base.PageCount != 1 {
 		return nil
 	}

@@ -22,13 +22,13 @@ func TestEveryCreatedDatabaseIsRegeneratedFromItsChecksum(t *testing.T) {
 			require.NoError(t, err)
 			base := chain.Position{PageCount: 1, Checksum: chain.SumPages(1, expected, pageSize)}
 			first, actual := manifest.Generation{Reason: manifest.ReasonCreate, Base: base}, make([]byte, pageSize)
-			source := regenerateEmptyBase(first, pageSize)
+			source := RegenerateEmptyBase(first, pageSize)
 			require.NotNil(t, source, "page size %d, auto_vacuum %d, header %x", pageSize, autoVacuum, expected[:108])
 			require.NoError(t, source.ReadPages(t.Context(), 1, actual))
 			require.Equal(t, expected, actual)
 
 			first.Base.Checksum.Lo++
-			require.Nil(t, regenerateEmptyBase(first, pageSize))
+			require.Nil(t, RegenerateEmptyBase(first, pageSize))
 		}
 	}
 }

@@ -22,7 +22,7 @@ func (s *Snapshotter) RebuildOldestSnapshot(ctx context.Context) error {
 	if oldest == nil {
 		return err
 	}
-	if empty := regenerateEmptyBase(*oldest, m.PageSize); empty != nil {
+	if empty := RegenerateEmptyBase(*oldest, m.PageSize); empty != nil {
 		return s.AddSnapshot(ctx, *oldest, empty)
 	}
 	path := manifest.Manifest{
@@ -55,7 +55,7 @@ func (s *Snapshotter) RegenerateHeldSnapshot(ctx context.Context) error {
 		return nil
 	}
 	first := m.Held[0]
-	empty := regenerateEmptyBase(first, m.PageSize)
+	empty := RegenerateEmptyBase(first, m.PageSize)
 	if empty == nil {
 		return nil
 	}
@@ -101,7 +101,7 @@ func (s *Snapshotter) findRebuildInputs(
 	if err != nil || oldest == nil || oldest.IsPending() || !m.IsSnapshotDamaged(oldest.ID) {
 		return nil, nil, err
 	}
-	if regenerateEmptyBase(*oldest, m.PageSize) != nil {
+	if RegenerateEmptyBase(*oldest, m.PageSize) != nil {
 		return oldest, nil, nil
 	}
 	expired, err := retention.ReadExpiredGenerations(ctx, s.Tenant.DataStore, m.Garbage, m.Held)

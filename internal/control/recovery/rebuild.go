@@ -64,6 +64,13 @@ func (p *chainPlan) rebuildArchive(ctx context.Context, index int, later []manif
 // findSnapshot gives rebuilt the oldest listed snapshot that restores its base, and that no known generation has.
 func (p *chainPlan) findSnapshot(ctx context.Context, rebuilt *manifest.Generation, known []manifest.Generation) error {
 	m, directories := p.manifest, map[string][]objectstore.ObjectInfo{}
+	// The archive itself had the snapshot of a created tenant.
+	created := manifest.Generation{Reason: manifest.ReasonCreate, Base: rebuilt.Base}
+	if empty := generation.RegenerateEmptyBase(created, m.PageSize); empty != nil {
+		inline, err := snapshot.EncodeInline(ctx, m.Tenant, empty)
+		rebuilt.ID, rebuilt.Reason, rebuilt.Snapshot = generation.NewID(rebuilt.Base.Time), created.Reason, &inline
+		return err
+	}
 	for _, key := range slices.Sorted(maps.Keys(p.sizes)) {
 		if id := path.Base(path.Dir(key)); layout.Snapshot.Matches(key) {
 			directories[id] = append(directories[id], objectstore.ObjectInfo{Key: key, Size: p.sizes[key]})

@@ -27,11 +27,18 @@ func OpenStore(t testing.TB, info devcluster.StoreInfo) *objectstore.Client {
 // emptied when the test ends. It skips the test if that variable is not set.
 func ReserveExternalStore(t testing.TB) devcluster.StoreInfo {
 	t.Helper()
-	location, err := url.Parse(os.Getenv("BILBERRY_TEST_S3_URL"))
-	require.NoError(t, err)
-	if location.String() == "" {
+	storeURL := os.Getenv("BILBERRY_TEST_S3_URL")
+	if storeURL == "" {
 		t.Skip("BILBERRY_TEST_S3_URL is not set")
 	}
+	return ReservePrefix(t, storeURL)
+}
+
+// ReservePrefix is ReserveExternalStore for storeURL, a store with the same credentials.
+func ReservePrefix(t testing.TB, storeURL string) devcluster.StoreInfo {
+	t.Helper()
+	location, err := url.Parse(storeURL)
+	require.NoError(t, err)
 	location.Path = path.Join("/", location.Path, "cluster-"+rand.Text())
 	info := devcluster.StoreInfo{URL: location.String(), Credentials: emulator.Credentials{
 		AccessKeyID: os.Getenv("BILBERRY_TEST_S3_ACCESS_KEY_ID"), SecretAccessKey: os.Getenv("BILBERRY_TEST_S3_SECRET_ACCESS_KEY"),
