@@ -15,6 +15,7 @@ import (
 	"bilberry.dev/bilberry/internal/backup/mirror"
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/layout"
 	"bilberry.dev/bilberry/internal/tools/devcluster"
@@ -160,4 +161,30 @@ func TestNoTimestampResolvesWronglyAfterAMirrorOutageThatOutlastsTheGracePeriod(
 	for _, expected := range states {
 		f.requireRestore(expected, "shop", selectTime(expected.Timestamp)...)
 	}
+}
+
+func TestFirstCopyOmitsOldHistoryWhoseDamageTheSourceHasNotNoticed(t *testing.T) {
+	f := startFixture(t, devcluster.Options{NodeCount: 1})
+	id := f.importTenant("shop")
+	f.insertRows("shop", 1)
+	f.requireSuccess(f.admin.SnapshotTenant(t.Context(), "shop"))
+	last := f.publishRows("shop", 1)
+	f.compactTenants("shop")
+	generations := f.readSourceManifest(id).Generations
+	mirrorWithout := func(generation manifest.Generation) mirror.Report {
+		isHidden := func(key string) bool { return key == generation.Snapshot.Chunks[0].Key }
+		report, err := runPass(t.Context(), hiddenKeyStore{f.openSource(), isHidden}, f.openTarget())
+		require.NoError(t, err)
+		return report
+	}
+	require.Equal(t, 1, mirrorWithout(generations[1]).CountTenants(mirror.StateFailed))
+	require.NoError(t, f.openTarget().Delete(t.Context(), generations[0].Snapshot.Chunks[0].Key))
+	require.Empty(t, mirrorWithout(generations[0]).Tenants)
+	f.requireRestore(last, "shop")
+	stored, err := catalog.ReadManifest(t.Context(), f.openTarget(), id)
+	require.NoError(t, err)
+	require.Equal(t, 1, stored.Manifest.Mirror.Scrub.DamagedObjectCount)
+
+	f.startProcess(f.newMirrorCommand("--scrub-interval", "24s"))
+	f.waitUntil(func() error { return f.tryRestoreFromAnyBranch(id, f.histories[id][0]) })
 }

@@ -3,8 +3,10 @@ package mirror
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -48,7 +50,15 @@ func isKnownDamage(m *manifest.Manifest, object verify.Object) bool {
 		object.Kind == manifest.KindSnapshot && slices.ContainsFunc(m.Held, isSuperseded)
 }
 
+// isOnlyHistory reports whether the latest point of m restores without object.
+func isOnlyHistory(m *manifest.Manifest, object verify.Object) bool {
+	path := m.Generations[m.FindLatestSnapshotIndex():]
+	return len(path) > 0 && m.HasUsableSnapshot(path[0]) &&
+		!slices.ContainsFunc(path, func(generation manifest.Generation) bool { return generation.ID == object.Generation })
+}
+
 // copyObjects returns once the target has every object of next, except those that the source has marked and lost.
+// A first copy also leaves damaged old history to the scrub, since the source may need a week to notice that.
 func (s *tenantSync) copyObjects(ctx context.Context, next *manifest.Manifest) error {
 	needed, present := objectSet{}, objectSet{}
 	if s.stored.hasState() {
@@ -59,6 +69,8 @@ func (s *tenantSync) copyObjects(ctx context.Context, next *manifest.Manifest) e
 	if err := needed.addObjects(ctx, unionStore{s.source, s.target}, next, s.listStoredArchives()); err != nil {
 		return err
 	}
+	var omittedCount atomic.Int64
+	mayOmit := !s.stored.hasState() && s.isRepeated
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(objectConcurrency)
 	for key, object := range needed {
@@ -70,13 +82,19 @@ func (s *tenantSync) copyObjects(ctx context.Context, next *manifest.Manifest) e
 			switch isKnown := isKnownDamage(next, object); {
 			case isKnown && failure.IsDamage(err):
 				return nil
+			case mayOmit && failure.IsDamage(err) && isOnlyHistory(next, object):
+				slog.Error("the source has a damaged object, without which a tenant is mirrored", "tenant", next.Name, "error", err)
+				omittedCount.Add(1)
+				return nil
 			case err == nil && object.IsUnreadableList && !isKnown:
 				return failure.Errorf(failure.Unavailable, "%s was unreadable when its entries were listed", key)
 			}
 			return err
 		})
 	}
-	return group.Wait()
+	err := group.Wait()
+	next.Mirror.Scrub.DamagedObjectCount += int(omittedCount.Load())
+	return err
 }
 
 func (s *tenantSync) listStoredArchives() []manifest.Archive {

@@ -87,6 +87,8 @@ type tenantSync struct {
 	original  *catalog.Stored
 	stored    storedManifest
 	swapCount int64
+	// isRepeated is set if the previous attempt has read the same manifest, so that a missing object was not collected.
+	isRepeated bool
 }
 
 func (s *tenantSync) run(ctx context.Context) (err error) {
@@ -139,9 +141,11 @@ func (s *tenantSync) tryUpdate(ctx context.Context) error {
 	if err := s.readStored(ctx); err != nil {
 		return err
 	}
+	previous := s.original
 	if hasSource, err := s.readOriginal(ctx); err != nil || !hasSource {
 		return err
 	}
+	s.isRepeated = previous != nil && previous.Revision == s.original.Revision
 	if s.stored.hasState() && s.stored.getSourceVersion() == s.original.GetVersion() && s.stored.Compacted == s.original.Manifest.Compacted {
 		return s.collectGarbage(ctx)
 	}
