@@ -9,10 +9,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/log/stream"
+	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/tools/emulator"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 )
 
@@ -164,7 +167,24 @@ func TestIdleTenantCostsOnlyItsAudits(t *testing.T) {
 			require.NotContains(f.t, request, "PUT")
 			readCount += count
 		}
-		require.Equal(f.t, 2*tenantCount*auditCount, meter.counts["HEAD tenants"], "a snapshot and a segment each")
-		require.Less(f.t, readCount, 10*tenantCount*auditCount, meter.counts)
+		require.Equal(f.t, tenantCount*auditCount, meter.counts["HEAD tenants"], "each has one segment")
+		require.Less(f.t, readCount, 9*tenantCount*auditCount, meter.counts)
+	})
+}
+
+func TestFailoverAfterAnAcceptedLossWaitsForNoOtherTenantsManifest(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(3)
+		f.loseLogReplicas()
+		other, err := f.admin.CreateTenant(f.ctx, "other", adminapi.CreateRequest{})
+		require.NoError(f.t, err)
+		f.requireSuccess(f.admin.MoveTenant(f.ctx, "other", f.Machines[1].ID))
+		time.Sleep(time.Minute)
+		require.NoError(f.t, f.Store.SetFaults(1, emulator.Rule{
+			Fault: emulator.FaultUnavailable, Method: "GET", KeyContains: catalog.ManifestKey(other.ID),
+		}))
+		defer f.owner.CutPower(1)()
+		f.waitForFailover(f.owner)
+		f.requireRowCount(f.admin, 4)
 	})
 }

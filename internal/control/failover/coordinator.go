@@ -2,9 +2,12 @@
 package failover
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -102,10 +105,22 @@ func (c *Coordinator) reassignTenants(ctx context.Context, id chain.StreamID) er
 	if err != nil && !stream.IsIndexLost(err) {
 		return err
 	}
+	// After a loss, the search for further tenants reads every manifest of the cluster. These do not wait for it.
+	indexedErr := c.claimTenants(ctx, id, index, slices.Collect(maps.Keys(index.Tenants)))
 	tenants, err := ownership.ListStreamTenants(ctx, c.Store, id)
-	if err != nil {
-		return err
+	if err == nil {
+		err = c.claimTenants(ctx, id, index, slices.DeleteFunc(tenants, func(tenant chain.TenantID) bool {
+			_, isIndexed := index.Tenants[tenant]
+			return isIndexed
+		}))
 	}
+	return cmp.Or(indexedErr, err)
+}
+
+// claimTenants gives owners to tenants of the abandoned stream id, whose index is zero if it is lost.
+func (c *Coordinator) claimTenants(
+	ctx context.Context, id chain.StreamID, index pack.Index, tenants []chain.TenantID,
+) error {
 	reassign, self := c.Reassigner.ReassignTenant, c.Members.Self().Node
 	if len(index.Replicas) > 0 && index.Replicas[0] == self {
 		reassign = func(ctx context.Context, request ClaimRequest) error {
