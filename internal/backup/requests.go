@@ -11,6 +11,7 @@ import (
 	"bilberry.dev/bilberry/internal/backup/compaction"
 	"bilberry.dev/bilberry/internal/backup/generation"
 	"bilberry.dev/bilberry/internal/backup/scheduler"
+	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
@@ -65,6 +66,16 @@ func (t *Tenant) CompactTail(ctx context.Context) error {
 	return t.runExplicit(ctx, nil, func(ctx context.Context) error {
 		return t.compactor.CompactTail(ctx, t.chain.GetHeadTxid(), compaction.ReturnDamage)
 	})
+}
+
+// PrepareTail is compaction.Compactor.PrepareTail, for an Update that follows at once.
+func (t *Tenant) PrepareTail(ctx context.Context, through chain.Txid) (commitTail func(*manifest.Manifest) error, err error) {
+	t.tasks.Go(t.committer.PrepareSwap)
+	err = t.runExplicit(ctx, nil, func(ctx context.Context) (err error) {
+		commitTail, err = t.compactor.PrepareTail(ctx, through)
+		return err
+	})
+	return commitTail, err
 }
 
 // StartRestoreGeneration calls stopWriters, and commits a generation at the latest

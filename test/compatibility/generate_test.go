@@ -134,6 +134,14 @@ func (g *generator) writeUncompactedHistory() {
 	g.insertRows("shared", 2)
 	g.tenants["shared"].Expiring = true
 
+	// This restore switches, so its txid is the base of a generation with reason rewind.
+	g.createTenant("switched", "node-2", adminapi.CreateRequest{})
+	g.commitSQL("switched", "INSERT INTO items(payload) VALUES (hex(zeroblob(150000)))")
+	g.commitSQL("switched", "UPDATE items SET payload = replace(payload, '0', '1')")
+	g.requireSuccess(g.admin.RestoreTenant(ctx, "switched", chain.AtTxid(2)))
+	g.recordState("switched")
+	g.insertRows("switched", 2)
+
 	// A transaction of this size is uploaded as a level-0 segment instead of in a pack.
 	g.createTenant("bulk", "node-3", adminapi.CreateRequest{PageSize: 65536, AutoVacuum: 1})
 	g.commitSQL("bulk", "INSERT INTO items(payload) VALUES (hex(zeroblob(2500000)))")

@@ -111,6 +111,37 @@ func (c *Compactor) CompactTail(ctx context.Context, through chain.Txid, onDamag
 	return nil
 }
 
+// PrepareTail is CompactTail, except that the last segment is committed only by a later change that calls commitTail.
+// No transaction may follow through. Meanwhile another compaction may commit the same transactions.
+func (c *Compactor) PrepareTail(ctx context.Context, through chain.Txid) (commitTail func(*manifest.Manifest) error, err error) {
+	for commitTail == nil && err == nil {
+		var batch Batch
+		err = c.TailLock.Run(ctx, func() error {
+			m := c.Committer.Manifest()
+			if m.Compacted.Txid >= through {
+				commitTail = func(*manifest.Manifest) error { return nil }
+				return nil
+			}
+			pieces, err := c.Chain.ListPieces(ctx, m)
+			if batch = PlanBatch(m, pieces, through); err != nil || batch.Through < through {
+				return err
+			}
+			refs, err := c.writeBatch(ctx, batch)
+			commitTail = func(m *manifest.Manifest) error {
+				if m.Compacted.Txid >= through {
+					return nil
+				}
+				return batch.commitOutput(m, refs, c.Tenant.Clock.Now())
+			}
+			return err
+		})
+		if commitTail == nil && err == nil {
+			err = c.CompactTail(ctx, batch.Through, ReturnDamage)
+		}
+	}
+	return commitTail, err
+}
+
 func (c *Compactor) compactBatch(ctx context.Context, through chain.Txid, onDamage DamageHandler) error {
 	return c.TailLock.Run(ctx, func() error {
 		m := c.Committer.Manifest()

@@ -68,7 +68,7 @@ func listRestorable(m *manifest.Manifest, state positionState) []chain.Range {
 	for _, affected := range state.affectedHistory {
 		// A range that was computed during a repair extends to the head of that time.
 		if m.Protection() == manifest.Protected && !m.IsTombstone() {
-			if first := m.Generations[m.FindLatestPathIndex()]; m.HasUsableSnapshot(first) && affected.ToTxid >= first.Base.Txid {
+			if first := m.Generations[m.FindLatestPathIndex()]; m.HasLatestSnapshot() && affected.ToTxid >= first.Base.Txid {
 				if affected.FromTxid >= first.Base.Txid {
 					continue
 				}

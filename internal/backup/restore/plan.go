@@ -68,12 +68,13 @@ func (p *planner) planGenerations(ctx context.Context, v *view, target chain.Txi
 	var lastResort *plan // starts from a snapshot that the manifest marks as damaged
 	var steps []step     // lead from the current generation's base to target
 	through := target
+	var pageCount uint32 // at through, if a generation starts there
 	for generation, err := range v.walkGenerations(ctx, target) {
 		if err == nil && generation.Base.Txid > through {
-			continue // Its base is in a gap.
+			continue // Its base is in a gap, or a rewind bypasses it.
 		}
 		if err == nil {
-			steps, err = p.prependSteps(ctx, v, generation.Base.Txid, through, steps)
+			steps, err = p.prependSteps(ctx, v, generation.Base.Txid, through, pageCount, steps)
 		}
 		if err != nil {
 			if !failure.IsDamage(err) && failure.CodeOf(err) != failure.NotBackedUp {
@@ -85,7 +86,7 @@ func (p *planner) planGenerations(ctx context.Context, v *view, target chain.Txi
 			}
 			break
 		}
-		through = generation.GetPrecedingTxid()
+		through, pageCount = generation.GetPrecedingTxid(), generation.Base.PageCount
 
 		if generation.Snapshot != nil {
 			candidate := &plan{tenant: v.manifest.Tenant, generation: generation, steps: steps}
@@ -117,13 +118,19 @@ func describeMissingSnapshot(v *view, target chain.Txid) error {
 }
 
 // prependSteps returns the cheapest undamaged steps from after to through, followed by later.
-func (p *planner) prependSteps(ctx context.Context, v *view, after, through chain.Txid, later []step) ([]step, error) {
+// pageCount, if not zero, is the size of the database at through.
+func (p *planner) prependSteps(
+	ctx context.Context, v *view, after, through chain.Txid, pageCount uint32, later []step,
+) ([]step, error) {
 	steps, err := v.listSteps(ctx, after, through)
 	if err != nil {
 		return nil, err
 	}
 	for index := range steps {
 		current := &steps[index]
+		if current.lastTxid == through {
+			current.basePageCount = pageCount
+		}
 		current.useMerged = current.canUseMerged() && !p.damage.avoidMerged
 		if current.useMerged && p.avoidInput(current.getInputID()) != nil {
 			current.useMerged = false

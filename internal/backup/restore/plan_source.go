@@ -104,7 +104,7 @@ func (p *planner) planSource(
 			generation.ID, parent.Txid, parent.TenantName, err)
 	}
 	if count := len(result.steps); count > 0 {
-		result.steps[count-1].forkPageCount = generation.Base.PageCount
+		result.steps[count-1].basePageCount = generation.Base.PageCount
 	}
 	result.steps = slices.Concat(result.steps, later)
 	return result, nil

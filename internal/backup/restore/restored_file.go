@@ -78,3 +78,6 @@ func (f *restoredFile) readPages(firstPage uint32, buffer []byte) error {
 	return failure.Errorf(failure.Unavailable, "pages from %d are damaged in the temporary file %s", firstPage,
 		f.Name())
 }
+
+// IsRestoredFully reports whether p reads a restored file, because no plan can be read by page.
+func (p *Pages) IsRestoredFully() bool { return p.file.Load() != nil }

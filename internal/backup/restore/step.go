@@ -28,7 +28,7 @@ type step struct {
 	segment             *segment.Ref // nil if the transactions are in piece
 	piece               segmentstore.Span
 	useMerged           bool
-	forkPageCount       uint32 // at lastTxid, if a fork starts there
+	basePageCount       uint32 // at lastTxid, if a generation starts there
 }
 
 // findLastPageCount returns the size of the database at lastTxid of a step with a segment.
@@ -36,7 +36,7 @@ func (s step) findLastPageCount() (pageCount uint32, isKnown bool) {
 	if s.lastTxid == s.segment.Last.Txid {
 		return s.segment.Last.PageCount, true
 	}
-	return s.forkPageCount, s.forkPageCount > 0
+	return s.basePageCount, s.basePageCount > 0
 }
 
 func (s step) containsTxid(txid chain.Txid) bool { return s.firstTxid <= txid && txid <= s.lastTxid }
@@ -137,6 +137,10 @@ func (v *view) listSteps(ctx context.Context, after, through chain.Txid) ([]step
 	}
 	if gap, ok := v.manifest.FindCrossedGap(after, through); ok {
 		return nil, gap.Err()
+	}
+	if rewind, ok := v.manifest.FindRewind(after, through); ok {
+		key := getManifestKey(v.manifest.Tenant)
+		return nil, failure.Errorf(failure.ObjectMissing, "%s lists txid %d as a rewind, which has no records", key, rewind.Base.Txid).WithKey(key)
 	}
 	candidates, err := v.listSegmentSteps(ctx, after, through)
 	if err != nil {

@@ -89,7 +89,7 @@ func PlanExpiry(ctx context.Context, store objectstore.Store, m *manifest.Manife
 			if !canBeOldest(m, generation, cutoff) || generation.IsPending() {
 				return expiry, nil
 			}
-			if listIndex+index > 0 && m.HasUsableSnapshot(generation) {
+			if listIndex+index > 0 && m.HasUsableSnapshot(generation) && !m.IsBypassedByRewind(generation.Base.Txid) {
 				expiry = &Expiry{
 					Oldest: generation, archives: m.Archives, removedArchiveCount: listIndex,
 					expired: visited, removedCount: index,
@@ -118,7 +118,7 @@ func (e *Expiry) WriteRemainder(ctx context.Context, store objectstore.Store, te
 // or a damage mark that was added since PlanExpiry needs them. The caller recomputes m.Lost.
 func (e *Expiry) ApplyTo(m *manifest.Manifest, cutoff, now chain.Time) error {
 	if m.IsTombstone() || !slices.Equal(m.Archives, e.archives) ||
-		!canBeOldest(m, e.Oldest, cutoff) || !m.HasUsableSnapshot(e.Oldest) {
+		!canBeOldest(m, e.Oldest, cutoff) || !m.HasUsableSnapshot(e.Oldest) || m.IsBypassedByRewind(e.Oldest.Base.Txid) {
 		return ErrStale
 	}
 	// A merge or a repair may have replaced objects since PlanExpiry. In an archive, that makes the plan stale.
@@ -140,6 +140,7 @@ func (e *Expiry) ApplyTo(m *manifest.Manifest, cutoff, now chain.Time) error {
 	m.Generations = slices.DeleteFunc(m.Generations, func(g manifest.Generation) bool { return e.isExpired(g.ID) })
 	m.HoldPinnedObjects(expired)
 	m.Gaps = slices.DeleteFunc(m.Gaps, func(gap manifest.Gap) bool { return gap.Base.Txid <= e.Oldest.Base.Txid })
+	m.Rewinds = slices.DeleteFunc(m.Rewinds, func(rewind manifest.Rewind) bool { return rewind.Base.Txid <= e.Oldest.Base.Txid })
 	m.Damaged = slices.DeleteFunc(m.Damaged, func(damage manifest.Damage) bool {
 		return e.isExpired(damage.Generation) ||
 			slices.ContainsFunc(garbage.Archives, func(archive manifest.Archive) bool {

@@ -80,6 +80,8 @@ func (b *Batch) addGenerations(generations []manifest.Generation) (hasEnded bool
 		b.isPositionPassed = b.isPositionPassed || generation.ID == b.next.Generation
 		if b.start == nil && base <= b.fromTxid && b.manifest.HasUsableSnapshot(generation) {
 			b.start = &generation
+		} else if b.start == nil {
+			b.fromTxid = generation.LimitPath(b.fromTxid)
 		}
 	}
 	return false

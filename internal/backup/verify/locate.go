@@ -25,7 +25,7 @@ func IsHistoryKey(m *manifest.Manifest, key string) bool {
 		return false
 	}
 	latest := m.Generations[m.FindLatestPathIndex():]
-	if m.Protection() != manifest.Repairing && !m.HasUsableSnapshot(latest[0]) {
+	if m.Protection() != manifest.Repairing && !m.HasLatestSnapshot() {
 		return false // The path starts in an archive or in a fork's source.
 	}
 	if firstTxid, ok := segment.ParseKey(key); ok {
@@ -131,6 +131,7 @@ func FindPathStart(ctx context.Context, store objectstore.Store, m *manifest.Man
 			if start.Base.Txid <= txid && m.HasUsableSnapshot(start) {
 				return start, nil
 			}
+			txid = start.LimitPath(txid)
 		}
 		if generations = nil; archiveIndex < 0 {
 			return start, nil

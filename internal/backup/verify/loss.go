@@ -125,10 +125,12 @@ func (r *generationReader) isOldest(generationID string) bool {
 	return len(generations) > 0 && generations[0].ID == generationID
 }
 
-// findNextSnapshotBase returns the first base from txid on that has a usable snapshot, or else the position after head.
+// findNextSnapshotBase returns the first base from txid on that has a usable snapshot, or is that of a later rewind.
+// Without one, it returns the position after head.
 func (r *generationReader) findNextSnapshotBase(txid chain.Txid, head chain.Position) chain.Position {
 	next := r.findFirst(txid, func(generation manifest.Generation) bool {
-		return generation.Base.Txid >= txid && r.manifest.HasUsableSnapshot(generation)
+		return generation.Base.Txid >= txid && r.manifest.HasUsableSnapshot(generation) ||
+			generation.Base.Txid > txid && generation.Reason == manifest.ReasonRewind
 	})
 	if next == nil {
 		return chain.Position{Txid: head.Txid + 1, Time: head.Time + 1}
@@ -158,6 +160,20 @@ func computeLostRanges(history *generationReader, head chain.Position) []manifes
 		}
 		if next.Txid > lost.FromTxid {
 			lost.ToTxid, lost.ToTime = next.Txid-1, max(lost.FromTime, next.Time-1)
+			ranges = append(ranges, lost)
+		}
+	}
+	for _, rewind := range m.Rewinds {
+		index := slices.IndexFunc(ranges, func(lost manifest.LostRange) bool {
+			return lost.FromTxid <= rewind.TargetTxid && rewind.TargetTxid <= lost.ToTxid
+		})
+		if index < 0 {
+			continue
+		}
+		if lost, next := ranges[index], history.findNextSnapshotBase(rewind.Base.Txid, head); next.Txid > rewind.Base.Txid {
+			lost.Range = chain.Range{
+				FromTxid: rewind.Base.Txid, FromTime: rewind.Base.Time, ToTxid: next.Txid - 1, ToTime: max(rewind.Base.Time, next.Time-1),
+			}
 			ranges = append(ranges, lost)
 		}
 	}

@@ -58,6 +58,8 @@ type Config struct {
 
 	// SparseThresholdBytes is the size from which a copy is served before it is downloaded.
 	SparseThresholdBytes int64 `key:"sparse_threshold_bytes" zero:"allowed"`
+	// RewindSwitchBytes is the difference from which an in-place restore may switch to a sparse copy. Zero disables that.
+	RewindSwitchBytes int64 `key:"rewind_switch_bytes" zero:"allowed"`
 	// A tenant of StandbySizeBytes, or with StandbyCommitRate commits per second, has a standby. Zero disables a rule.
 	StandbySizeBytes  int64 `key:"standby_size_bytes" zero:"allowed"`
 	StandbyCommitRate int   `key:"standby_commit_rate" zero:"allowed"`
@@ -115,6 +117,7 @@ func Default() Config {
 		MaxOperations:      256,
 
 		SparseThresholdBytes: 1 << 20,
+		RewindSwitchBytes:    64 << 20,
 		StandbySizeBytes:     4 << 30,
 		StandbyCommitRate:    50,
 	}

@@ -23,6 +23,8 @@ const (
 	DiscardObjects ActionKind = "discard objects"
 	// OverwriteDatabase commits the transaction of an in-place restore.
 	OverwriteDatabase ActionKind = "overwrite database"
+	// CommitSwitch commits an in-place restore as a change of the manifest.
+	CommitSwitch ActionKind = "commit switch"
 	// MarkDeleted releases the name and starts the time after which the backup expires.
 	MarkDeleted ActionKind = "mark deleted"
 )

@@ -75,6 +75,8 @@ func (t *transition) continueChange(event Event) {
 		t.awaitDestructive(MarkDeleted, ClientRequest)
 	case t.Task == Restoration:
 		t.await(BeginUndeletion)
+	case t.Task == Switch:
+		t.await(PreserveState)
 	default:
 		t.await(AttachTarget)
 	}
@@ -144,8 +146,27 @@ func (t *transition) continueMove(event Event) {
 	}
 }
 
+// continueSwitch ends like a handoff to this node: the next Load starts the new ownership.
+func (t *transition) continueSwitch(event Event) {
+	switch {
+	case t.Awaited == PreserveState && event.Kind == Succeeded:
+		t.awaitDestructive(CommitSwitch, StatePreserved)
+	case t.Awaited == PreserveState, event.Kind == Refused:
+		t.failAndReattach()
+	case event.Kind == Succeeded:
+		t.unload(OwnerUnknown)
+	default:
+		t.failAndUnload()
+	}
+}
+
 func (t *transition) continueRestoration(event Event) {
 	switch {
+	case t.Task == Switch:
+		t.continueSwitch(event)
+	case t.Awaited == ReadTarget && event.Kind == SwitchChosen && t.Existence == Live:
+		t.Task = Switch
+		t.detach()
 	case t.Awaited == BeginUndeletion && event.Kind == Succeeded:
 		t.Existence, t.Name = Undeleting, NamePending
 		t.await(BindName)

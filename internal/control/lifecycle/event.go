@@ -49,6 +49,8 @@ const (
 	BackupDamaged EventKind = "backup damaged"
 	// LossAccepted is BackupDamaged for a claim to which an operator has consented.
 	LossAccepted EventKind = "loss accepted"
+	// SwitchChosen is Succeeded for a ReadTarget that has staged no page.
+	SwitchChosen EventKind = "switch chosen"
 	// NameTaken reports that the name refers to another tenant that is not deleted.
 	NameTaken EventKind = "name taken"
 	// SourceLost reports that a fork's source can never pin its point.

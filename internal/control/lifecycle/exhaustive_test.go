@@ -19,7 +19,7 @@ func listEvents() []Event {
 	for _, kind := range []EventKind{
 		CreateRequested, ReconcileRequested, CleanupRequested, CopyRequested, AttachRequested, DeleteRequested,
 		RestoreRequested, EvictRequested, NameCheckRequested, OwnershipLost, ExpiryFinished, Succeeded, Refused, Failed,
-		LossAccepted, NameTaken, SourceLost, DatabaseOpened, DatabaseDamaged,
+		SwitchChosen, LossAccepted, NameTaken, SourceLost, DatabaseOpened, DatabaseDamaged,
 	} {
 		events = append(events, Event{Kind: kind})
 	}
@@ -123,6 +123,7 @@ func TestNoStateReachesADestructiveActionWithoutItsEvidence(t *testing.T) {
 		ReleaseLog:        {CoveredBySegments},
 		DiscardObjects:    {CreationFenced},
 		OverwriteDatabase: {StatePreserved},
+		CommitSwitch:      {StatePreserved},
 		MarkDeleted:       {ClientRequest, NeverServed},
 	} {
 		for _, evidence := range evidences {

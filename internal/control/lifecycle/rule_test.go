@@ -167,6 +167,8 @@ func (o *observer) checkAction(event Event, action Action) error {
 	case MarkDeleted:
 		isAllowed = action.Evidence == ClientRequest && facts.isDeletionRequested && o.isDetached ||
 			action.Evidence == NeverServed && facts.isNamePending && facts.hasCreationOrUndeletionFailed
+	case CommitSwitch:
+		isAllowed = action.Evidence == StatePreserved && facts.isStatePreserved && o.isDetached && !o.isDeleted
 	case CommitHandoff, BeginUndeletion:
 		isAllowed = o.isDetached
 	case CommitClaimWithoutDatabase:

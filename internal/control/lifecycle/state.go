@@ -119,6 +119,7 @@ const (
 	VerifiedMove Task = "move after a verification"
 	Deletion     Task = "deletion"
 	Restoration  Task = "in-place restore"
+	Switch       Task = "in-place restore by a switch"
 	Eviction     Task = "eviction"
 	NameCheck    Task = "name check"
 	Unloading    Task = "unloading"

@@ -142,7 +142,7 @@ func (t *transition) handleResult(event Event) {
 		t.continueChange(event)
 	case CopyToTarget, AttachTarget, CommitHandoff:
 		t.continueMove(event)
-	case ReadTarget, BeginUndeletion, PreserveState, OverwriteDatabase:
+	case ReadTarget, BeginUndeletion, PreserveState, OverwriteDatabase, CommitSwitch:
 		t.continueRestoration(event)
 	}
 }

@@ -130,6 +130,9 @@ func (c *Copy) checkRole(current *manifest.Manifest, pages *pagestore.Store, hea
 	if current == nil {
 		return nil
 	}
+	if rewind, ok := current.FindRewind(pages.Position().Txid, head.Txid); ok {
+		return fmt.Errorf("%w: txid %d is a rewind", errStaleFiles, rewind.Base.Txid)
+	}
 	if current.Owner.Stream.Node == c.options.Config.NodeID && (isAtHead || isOwnersCheckpoint(current, pages)) {
 		return nil
 	}

@@ -156,6 +156,9 @@ func (p *chainPlan) walkGenerations(ctx context.Context, isBaseRestorable bool) 
 	p.hasPath = isBaseRestorable
 	for index := range m.Generations {
 		generation := &m.Generations[index]
+		if index > 0 && generation.Reason == manifest.ReasonRewind {
+			p.hasPath = p.canRestore(generation.Parent.Txid)
+		}
 		if err := p.checkSnapshot(ctx, generation); err != nil {
 			return err
 		}
@@ -172,6 +175,14 @@ func (p *chainPlan) walkGenerations(ctx context.Context, isBaseRestorable bool) 
 		}
 	}
 	return nil
+}
+
+// canRestore reports whether txid, which the walk has passed, has a path.
+func (p *chainPlan) canRestore(txid chain.Txid) bool {
+	if m := p.manifest; len(m.Archives) > 0 && txid < m.Generations[0].Base.Txid {
+		return hasArchivedPath(m, txid)
+	}
+	return slices.ContainsFunc(p.restorable, func(txids chain.Range) bool { return txids.FromTxid <= txid && txid <= txids.ToTxid })
 }
 
 // advanceTo records that the txids from first through position restore, if the walk has a path.

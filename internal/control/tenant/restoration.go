@@ -75,24 +75,33 @@ func (t *Tenant) restoreFrom(
 	if isUndeletion {
 		defer t.startNameMarkerUpdate()
 	}
-	undoTxid, err = t.runRestoration(ctx, target, isUndeletion, !isUndeletion)
-	if errors.Is(err, errStandbyFailed) {
-		undoTxid, err = t.runRestoration(ctx, target, isUndeletion, false)
+	for options := (restoreOptions{isUndeletion, !isUndeletion, !isUndeletion}); ; {
+		switch undoTxid, err = t.runRestoration(ctx, target, options); {
+		case errors.Is(err, errStandbyFailed) && options.mayUseStandby:
+			options.mayUseStandby = false
+		case errors.Is(err, errSwitchRefused) && options.maySwitch:
+			options.maySwitch = false
+		default:
+			return target.position, undoTxid, err
+		}
 	}
-	return target.position, undoTxid, err
 }
 
-func (t *Tenant) runRestoration(
-	ctx context.Context, target restoreTarget, isUndeletion, mayUseStandby bool,
-) (undoTxid chain.Txid, err error) {
+// restoreOptions configures one attempt of an in-place restore.
+type restoreOptions struct {
+	// isUndeletion is set if the tenant was deleted when the request arrived.
+	isUndeletion             bool
+	mayUseStandby, maySwitch bool
+}
+
+func (t *Tenant) runRestoration(ctx context.Context, target restoreTarget, options restoreOptions) (undoTxid chain.Txid, err error) {
 	task := &restoration{
-		Detachment: t.newDetachment(), tenant: t, target: target, isUndeletion: isUndeletion,
-		proof: undoProof{tenant: t, usesStandby: mayUseStandby},
+		Detachment: t.newDetachment(), tenant: t, target: target, options: options,
+		proof: undoProof{tenant: t, usesStandby: options.mayUseStandby},
 	}
-	defer task.close()
 	names := nameBinder{executor: t.executor}
 	err = t.runTask(ctx, lifecycle.RestoreRequested, action.Handlers{
-		lifecycle.ReadTarget:      action.ReportOutcome(task.readTarget),
+		lifecycle.ReadTarget:      task.chooseMethod,
 		lifecycle.Detach:          action.ReportOutcome(task.Detach),
 		lifecycle.BeginUndeletion: task.beginUndeletion,
 		lifecycle.BindName: func(ctx context.Context) (lifecycle.Event, error) {
@@ -101,21 +110,27 @@ func (t *Tenant) runRestoration(
 		lifecycle.Reattach:          action.ReportOutcome(task.Reattach),
 		lifecycle.PreserveState:     action.ReportOutcome(task.preserveState),
 		lifecycle.OverwriteDatabase: task.overwriteDatabase,
+		lifecycle.CommitSwitch:      task.commitSwitch,
 		lifecycle.RecordName:        action.ReportOutcome(names.recordName),
 		lifecycle.MarkDeleted:       action.ReportOutcome(names.markDeleted),
 	})
+	if task.close(); task.baseSwitch != nil && task.baseSwitch.isCommitted && err == nil {
+		// The restore is committed even if this fails, and the next request then loads the tenant.
+		_ = transferHost{t.host}.OpenTenant(context.WithoutCancel(ctx), t.id)
+	}
 	return task.undoTxid, err
 }
 
 // restoration is an in-place restore.
 type restoration struct {
 	*transfer.Detachment
-	tenant *Tenant
-	target restoreTarget
-	// isUndeletion is set if the tenant was deleted when the request arrived.
-	isUndeletion bool
+	tenant  *Tenant
+	target  restoreTarget
+	options restoreOptions
 
 	proof undoProof
+	// baseSwitch is nil for a transaction.
+	baseSwitch *baseSwitch
 	// While replacement is not nil, it keeps the database open.
 	replacement *pagestore.Replacement
 	undoTxid    chain.Txid
@@ -123,6 +138,9 @@ type restoration struct {
 
 // close releases the write lock and the staged pages.
 func (r *restoration) close() {
+	if r.baseSwitch != nil {
+		r.baseSwitch.space.Release()
+	}
 	if r.replacement != nil {
 		r.replacement.Close()
 		r.replacement = nil
@@ -130,18 +148,37 @@ func (r *restoration) close() {
 	}
 }
 
-// readTarget stages the pages that differ, and proves the state that they replace. Writers go on meanwhile.
+func (r *restoration) chooseMethod(ctx context.Context) (lifecycle.Event, error) {
+	var err error
+	switch t := r.tenant; {
+	case t.Deleted() && !r.options.isUndeletion:
+		err = failure.Errorf(failure.Conflict, "tenant %q was deleted before its restore began", t.name)
+	case r.hasDamagedRewindBase():
+		err = r.prepareSwitch(ctx, true)
+	default:
+		err = r.readTarget(ctx)
+	}
+	if err == nil && r.baseSwitch != nil {
+		return lifecycle.Event{Kind: lifecycle.SwitchChosen}, nil
+	}
+	return action.ClassifyError(err)
+}
+
+// readTarget stages the pages that differ or prepares a switch, and proves the replaced state. Writers go on meanwhile.
 func (r *restoration) readTarget(ctx context.Context) error {
 	t := r.tenant
-	if t.Deleted() && !r.isUndeletion {
-		return failure.Errorf(failure.Conflict, "tenant %q was deleted before its restore began", t.name)
-	}
 	pages, err := t.database.acquirePages(ctx)
 	if err != nil {
 		return err
 	}
 	// A failed proof does not cancel the read, whose error says more about the request.
-	waitForTarget := parallel.Start(func() (*pagestore.Replacement, error) { return r.target.prepareReplacement(ctx, pages) })
+	waitForTarget := parallel.Start(func() (*pagestore.Replacement, error) {
+		replacement, err := r.target.prepareReplacement(ctx, pages, r.findSwitchPageCount())
+		if errors.Is(err, errLargeDifference) {
+			err = r.prepareSwitch(ctx, false)
+		}
+		return replacement, err
+	})
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
 		r.replacement, err = waitForTarget()
@@ -152,18 +189,18 @@ func (r *restoration) readTarget(ctx context.Context) error {
 	group.Go(func() error {
 		return r.proof.proveRecentState(groupCtx, pages, func() ([]uint32, error) {
 			replacement, err := waitForTarget()
-			if err != nil {
+			if replacement == nil {
 				return nil, err
 			}
 			return replacement.ListReplacedPages(), nil
 		})
 	})
 	err = group.Wait()
-	if _, targetErr := waitForTarget(); targetErr != nil {
+	replacement, targetErr := waitForTarget()
+	if replacement == nil {
 		t.database.releasePages()
-		return targetErr
 	}
-	return err
+	return cmp.Or(targetErr, err)
 }
 
 func (r *restoration) beginUndeletion(context.Context) (lifecycle.Event, error) {
@@ -192,6 +229,9 @@ func (r *restoration) rebindName(_ context.Context, store objectstore.Store, nam
 // preserveState takes the write lock, and completes the proof of the state that the restore replaces.
 // Meanwhile it starts a generation there, whose view also outlasts damage that follows the proof.
 func (r *restoration) preserveState(ctx context.Context) (err error) {
+	if r.baseSwitch != nil {
+		return r.preserveDetachedState(ctx)
+	}
 	defer func() {
 		if err != nil {
 			r.close()
@@ -213,10 +253,7 @@ func (r *restoration) preserveState(ctx context.Context) (err error) {
 			return err
 		}
 		r.undoTxid = undo.Txid
-		timer := time.AfterFunc(generationTimeout, func() {
-			cancel(failure.Errorf(failure.Unavailable,
-				"tenant %q is unchanged, because its undo point was not recorded within %s", r.tenant.name, generationTimeout))
-		})
+		timer := time.AfterFunc(generationTimeout, func() { cancel(r.tenant.newPreservationTimeout()) })
 		context.AfterFunc(ctx, func() { timer.Stop() })
 		proving.Go(func() (err error) {
 			if isProved, err = r.proof.proveLaterCommits(ctx, undo); err != nil {
@@ -242,6 +279,11 @@ func (r *restoration) preserveState(ctx context.Context) (err error) {
 		return cmp.Or(context.Cause(ctx), err)
 	}
 	return r.proof.checkNotLost(r.undoTxid)
+}
+
+func (t *Tenant) newPreservationTimeout() error {
+	return failure.Errorf(failure.Unavailable,
+		"tenant %q is unchanged, because its undo point was not recorded within %s", t.name, generationTimeout)
 }
 
 func (t *Tenant) getRestoreLockTimeout() time.Duration {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"iter"
 	"maps"
+	"math"
 	"path/filepath"
 
 	"golang.org/x/sync/errgroup"
@@ -17,6 +18,9 @@ import (
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 	"bilberry.dev/bilberry/internal/store/blockcache"
 )
+
+// maxListedLogBytes is as much of the local log as takes about one round trip to the store to read.
+const maxListedLogBytes = 8 << 20
 
 // restoreTarget is the state to which an in-place restore sets tenant: a position in
 // the backup of reader, which is the tenant's own or that of the source of a fork.
@@ -31,8 +35,13 @@ type closablePageSource interface {
 	Close() error
 }
 
-// prepareReplacement reads the pages in which the target may differ from current.
-func (r restoreTarget) prepareReplacement(ctx context.Context, pages *pagestore.Store) (*pagestore.Replacement, error) {
+var errLargeDifference = errors.New("the target differs in too many pages for a transaction")
+
+// prepareReplacement reads the pages in which the target may differ from current. It returns errLargeDifference
+// instead if switchPageCount is not zero, that many pages may differ, and the store can serve the target sparsely.
+func (r restoreTarget) prepareReplacement(
+	ctx context.Context, pages *pagestore.Store, switchPageCount int,
+) (*pagestore.Replacement, error) {
 	current := pages.BeginRead()
 	defer current.Close()
 	var source closablePageSource
@@ -56,7 +65,26 @@ func (r restoreTarget) prepareReplacement(ctx context.Context, pages *pagestore.
 	if err != nil {
 		return nil, err
 	}
+	if stored, isStored := source.(*restore.Pages); isStored && switchPageCount > 0 && !stored.IsRestoredFully() &&
+		countCandidates(candidates, current.Position(), r.position) >= switchPageCount {
+		return nil, errLargeDifference
+	}
 	return current.PrepareReplacement(ctx, source, candidates)
+}
+
+// countCandidates returns how many pages of target a replacement of current reads.
+func countCandidates(candidates iter.Seq[uint32], current, target chain.Position) int {
+	if candidates == nil {
+		return int(target.PageCount)
+	}
+	commonCount := min(current.PageCount, target.PageCount)
+	count := int(target.PageCount - commonCount)
+	for page := range candidates {
+		if page <= commonCount {
+			count++
+		}
+	}
+	return count
 }
 
 // openPages prefers a snapshot view, which may be the only intact copy of the state before an earlier restore.
@@ -132,7 +160,12 @@ func (t *Tenant) listChangedPages(ctx context.Context, after, through chain.Txid
 		return nil, err
 	}
 	if records, isInLog := t.log.ReadRecords(after, through); isInLog {
-		if pages, err := listPatchedPages(records); err == nil {
+		// The index of a layer lists its pages without their patches.
+		limitBytes := math.MaxInt
+		if t.getBackup().Manifest().Compacted.Txid > after {
+			limitBytes = maxListedLogBytes
+		}
+		if pages, isListed := listPatchedPages(records, limitBytes); isListed {
 			return pages, nil
 		}
 	}
@@ -145,15 +178,17 @@ func (t *Tenant) listChangedPages(ctx context.Context, after, through chain.Txid
 	return t.getBackup().NewReader().ListChangedPages(ctx, after, through)
 }
 
-func listPatchedPages(records chain.Records) (iter.Seq[uint32], error) {
+// listPatchedPages fails if the patches exceed limitBytes or are unreadable.
+func listPatchedPages(records chain.Records, limitBytes int) (_ iter.Seq[uint32], isListed bool) {
 	pages := map[uint32]struct{}{}
 	for record, err := range records {
-		if err != nil {
-			return nil, err
+		if err != nil || limitBytes < 0 {
+			return nil, false
 		}
 		for _, pagePatch := range record.Patches {
 			pages[pagePatch.Page] = struct{}{}
+			limitBytes -= len(pagePatch.Data)
 		}
 	}
-	return maps.Keys(pages), nil
+	return maps.Keys(pages), true
 }

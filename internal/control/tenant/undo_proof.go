@@ -11,6 +11,7 @@ import (
 	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 	"bilberry.dev/bilberry/internal/store/blockcache"
 )
@@ -18,8 +19,8 @@ import (
 const (
 	// proofCacheBytes is the capacity of the private block cache of proveSharedFork.
 	proofCacheBytes = 256 << 20
-	// standbyCatchUpTimeout and standbyHoldTimeout bound the calls to a standby before and under the write lock.
-	standbyCatchUpTimeout, standbyHoldTimeout = 5 * time.Second, time.Second
+	// standbyTimeout is how long a restore relies on the standby alone, before and under the write lock.
+	standbyTimeout = time.Second
 )
 
 var (
@@ -48,15 +49,41 @@ func (p *undoProof) proveRecentState(ctx context.Context, pages *pagestore.Store
 	t := p.tenant
 	// A standby keeps an undo point only for its generation.
 	p.usesStandby = p.usesStandby && t.getBackup().Manifest().Standby != "" && t.startsUndoGeneration() && t.getBackup().Status().Protected
-	if p.usesStandby {
-		position := pages.Position()
-		if err := p.publishThrough(ctx, position.Txid); err != nil {
-			return err
-		}
-		if p.usesStandby = p.holdOnStandby(ctx, position, standbyCatchUpTimeout); p.usesStandby {
-			return nil
-		}
+	if !p.usesStandby {
+		return p.proveInStore(ctx, pages, listReplacedPages)
 	}
+	position := pages.Position()
+	if err := t.publishThrough(ctx, position.Txid); err != nil {
+		return err
+	}
+	// A standby may be far behind, so the store is read too unless it answers soon. The first success ends the other.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	standbyAnswered := make(chan struct{})
+	waitForStandby := parallel.Start(func() (isHeld bool, _ error) {
+		if isHeld = p.holdOnStandby(ctx, position); isHeld {
+			cancel()
+		}
+		close(standbyAnswered)
+		return isHeld, nil
+	})
+	select {
+	case <-standbyAnswered:
+	case <-time.After(standbyTimeout):
+	}
+	err := ctx.Err()
+	if err == nil {
+		err = p.proveInStore(ctx, pages, listReplacedPages)
+	}
+	cancel()
+	if p.usesStandby, _ = waitForStandby(); p.usesStandby {
+		return nil
+	}
+	return err
+}
+
+func (p *undoProof) proveInStore(ctx context.Context, pages *pagestore.Store, listReplacedPages func() ([]uint32, error)) error {
+	t := p.tenant
 	if t.getBackup().Manifest().IsShared() {
 		err := p.proveSharedFork(ctx, pages, listReplacedPages)
 		if failure.IsDamage(err) || failure.CodeOf(err) == failure.NotBackedUp || errors.Is(err, restore.ErrNeedsFullRestore) {
@@ -78,9 +105,7 @@ func (p *undoProof) proveRecentState(ctx context.Context, pages *pagestore.Store
 	return err
 }
 
-func (p *undoProof) holdOnStandby(ctx context.Context, position chain.Position, timeout time.Duration) (isHeld bool) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
+func (p *undoProof) holdOnStandby(ctx context.Context, position chain.Position) (isHeld bool) {
 	err := p.tenant.host.transfers.HoldOnStandby(ctx, transferSource{p.tenant}, position)
 	if err != nil {
 		slog.Info("an in-place restore cannot use the standby", "tenant", p.tenant.name, "error", err)
@@ -90,7 +115,7 @@ func (p *undoProof) holdOnStandby(ctx context.Context, position chain.Position, 
 
 func (p *undoProof) provePosition(ctx context.Context, position chain.Position) error {
 	p.provedTxid = position.Txid
-	if err := p.publishThrough(ctx, position.Txid); err != nil {
+	if err := p.tenant.publishThrough(ctx, position.Txid); err != nil {
 		return err
 	}
 	return p.tenant.getBackup().ProveUndoPoint(ctx, position)
@@ -103,7 +128,7 @@ func (p *undoProof) proveSharedFork(ctx context.Context, pages *pagestore.Store,
 	defer current.Close()
 	position := current.Position()
 	p.provedTxid = position.Txid
-	if err := p.publishThrough(ctx, position.Txid); err != nil {
+	if err := p.tenant.publishThrough(ctx, position.Txid); err != nil {
 		return err
 	}
 	// The owner's reader knows packs that a restore may not find.
@@ -137,12 +162,17 @@ func (p *undoProof) proveSharedFork(ctx context.Context, pages *pagestore.Store,
 // proveLaterCommits publishes undo, and extends the proof to it. The caller holds the write lock.
 // If isProved is false, the caller needs backup.Tenant.CoverLog.
 func (p *undoProof) proveLaterCommits(ctx context.Context, undo chain.Position) (isProved bool, _ error) {
-	switch err := p.publishThrough(ctx, undo.Txid); {
-	case err != nil:
+	if err := p.tenant.publishThrough(ctx, undo.Txid); err != nil {
 		return false, err
-	case p.usesStandby && !p.holdOnStandby(ctx, undo, standbyHoldTimeout):
-		return false, failure.Errorf(failure.Unavailable, "tenant %q is unchanged, because %w", p.tenant.name, errStandbyFailed)
-	case p.usesStandby, undo.Txid == p.provedTxid:
+	}
+	if p.usesStandby {
+		ctx, cancel := context.WithTimeout(ctx, standbyTimeout)
+		defer cancel()
+		if !p.holdOnStandby(ctx, undo) {
+			return false, failure.Errorf(failure.Unavailable, "tenant %q is unchanged, because %w", p.tenant.name, errStandbyFailed)
+		}
+	}
+	if p.usesStandby || undo.Txid == p.provedTxid {
 		return true, nil
 	}
 	return p.tenant.getBackup().ProveRecords(ctx, p.provedTxid, undo)
@@ -156,9 +186,9 @@ func (p *undoProof) checkNotLost(undoTxid chain.Txid) error {
 	return nil
 }
 
-func (p *undoProof) publishThrough(ctx context.Context, txid chain.Txid) error {
-	if head, _ := p.tenant.getBackup().StoredHead(); head.Txid >= txid {
+func (t *Tenant) publishThrough(ctx context.Context, txid chain.Txid) error {
+	if head, _ := t.getBackup().StoredHead(); head.Txid >= txid {
 		return nil
 	}
-	return p.tenant.publishTail(ctx)
+	return t.publishTail(ctx)
 }

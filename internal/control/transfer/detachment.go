@@ -27,6 +27,15 @@ func (s *Service) NewDetachment(tenant Detachable) *Detachment {
 // GetEnd returns the position at which a successful Detach has ended the transactions.
 func (d *Detachment) GetEnd() chain.Position { return d.end.Start }
 
+// GetClosedTime returns the time through which a successful Detach has ended the commits.
+func (d *Detachment) GetClosedTime() chain.Time { return d.end.ClosedTime }
+
+// HasUncheckedCommits follows a successful Detach. It reports whether no other clock has checked the closed time.
+func (d *Detachment) HasUncheckedCommits() bool {
+	uncheckedAfter := d.service.Stream.GetUncheckedAfter()
+	return uncheckedAfter != 0 && uncheckedAfter < d.end.ClosedTime
+}
+
 // CommitChange applies the idempotent change to the manifest of the detached tenant.
 // It reports Refused if the change has had no effect and never will have one.
 func (d *Detachment) CommitChange(change func(*manifest.Manifest) error) (lifecycle.Event, error) {

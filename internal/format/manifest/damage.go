@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"math"
 	"slices"
 
 	"bilberry.dev/bilberry/internal/base/chain"
@@ -90,13 +91,27 @@ func (m *Manifest) IsTailLost() bool {
 		slices.ContainsFunc(m.Damaged, func(damage Damage) bool { return damage.Range.FromTxid == m.Compacted.Txid+1 })
 }
 
-// FindLatestSnapshotIndex returns the index of the newest of Generations that has a usable snapshot, or else 0.
+// FindLatestSnapshotIndex returns the index of the one of Generations whose snapshot the latest point restores from, or else 0.
 func (m *Manifest) FindLatestSnapshotIndex() int {
-	index := max(len(m.Generations)-1, 0)
-	for index > 0 && !m.HasUsableSnapshot(m.Generations[index]) {
-		index--
-	}
+	index, _ := m.findLatestSnapshot()
 	return index
+}
+
+// HasLatestSnapshot is false if the path to the latest point starts in an archive or in a fork's source.
+func (m *Manifest) HasLatestSnapshot() bool {
+	_, isFound := m.findLatestSnapshot()
+	return isFound
+}
+
+func (m *Manifest) findLatestSnapshot() (index int, isFound bool) {
+	through := chain.Txid(math.MaxUint64)
+	for index, generation := range slices.Backward(m.Generations) {
+		if generation.Base.Txid <= through && m.HasUsableSnapshot(generation) {
+			return index, true
+		}
+		through = generation.LimitPath(through)
+	}
+	return 0, false
 }
 
 // HasUsableSnapshot reports whether generation has a committed snapshot without a damage mark.

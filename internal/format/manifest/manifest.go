@@ -71,6 +71,8 @@ type Manifest struct {
 	Damaged []Damage `json:"damaged,omitempty"`
 	// Gaps, ascending, lists what accepted losses have retired.
 	Gaps []Gap `json:"gaps,omitempty"`
+	// Rewinds, ascending, lists the retained generations with ReasonRewind, except the oldest generation. It needs format 5.
+	Rewinds []Rewind `json:"rewinds,omitempty"`
 	// Lost, ascending and disjoint, lists the transactions that Damaged makes unrestorable, and Gaps.
 	Lost []LostRange `json:"lost,omitempty"`
 	// SkippedData is what survives of the transactions that compaction skipped after a damaged pack.

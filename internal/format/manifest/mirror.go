@@ -81,6 +81,7 @@ func (m *Manifest) EndHistoryAt(last chain.Position, closedTime chain.Time) {
 		}
 	}
 	m.Gaps = slices.DeleteFunc(m.Gaps, func(gap Gap) bool { return gap.Base.Txid > last.Txid })
+	m.Rewinds = slices.DeleteFunc(m.Rewinds, func(rewind Rewind) bool { return rewind.Base.Txid > last.Txid })
 	m.Damaged = slices.DeleteFunc(m.Damaged, func(damage Damage) bool {
 		return damage.Range.FromTxid > last.Txid || slices.Contains(removedIDs, damage.Generation)
 	})

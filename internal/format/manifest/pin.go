@@ -52,7 +52,7 @@ func (m *Manifest) SelectHistoryOf(txid chain.Txid) *Manifest {
 
 // GetPrecedingTxid returns the txid under which earlier generations hold the base of g.
 func (g Generation) GetPrecedingTxid() chain.Txid {
-	if g.Reason == ReasonAcceptedLoss {
+	if g.Reason == ReasonAcceptedLoss || g.Reason == ReasonRewind {
 		return g.Parent.Txid
 	}
 	return g.Base.Txid
@@ -134,9 +134,15 @@ func (m *Manifest) HasHeldPath(txid chain.Txid) bool {
 	return false
 }
 
-// EndsAtBaseOf reports whether the segments of the last of generations lead to the base of next.
+// EndsAtBaseOf reports whether the segments of generations lead to the base of next.
 func EndsAtBaseOf(generations []Generation, next Generation) bool {
-	return len(generations) > 0 && generations[len(generations)-1].End().Txid >= next.GetPrecedingTxid()
+	txid := next.GetPrecedingTxid()
+	for _, generation := range slices.Backward(generations) {
+		if generation.Base.Txid <= txid {
+			return generation.End().Txid >= txid
+		}
+	}
+	return false
 }
 
 func reachesBase(generations []Generation, next Generation) bool {

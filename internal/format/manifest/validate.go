@@ -31,7 +31,10 @@ func (m *Manifest) validateChain() error {
 	for index, generation := range m.Generations {
 		expectedEnd := max(m.Compacted.Txid, generation.Base.Txid)
 		if index+1 < len(m.Generations) {
-			expectedEnd = min(expectedEnd, m.Generations[index+1].Base.Txid)
+			next := m.Generations[index+1]
+			if expectedEnd = min(expectedEnd, next.Base.Txid); next.Reason == ReasonRewind {
+				expectedEnd = next.Base.Txid - 1
+			}
 		}
 		end := generation.End().Txid
 		if end > expectedEnd || end < expectedEnd && !m.isGapRecorded(end+1) {

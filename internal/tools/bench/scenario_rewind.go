@@ -21,6 +21,8 @@ const (
 	// writerInterval separates the writes that measure the pause. They continue for writerDuration after the reply.
 	writerInterval, writerDuration = 10 * time.Millisecond, time.Second
 	writerSQL                      = "UPDATE items SET score = score + 1 WHERE id = 1"
+	// noticeDelayPerByte, 5 s a GB, passes between a bulk update and its rewind. A standby replays it meanwhile.
+	noticeDelayPerByte = 5 * time.Nanosecond
 	// bulkUpdateSQL changes a tenth of every row, which countUpdatedSQL recognizes.
 	bulkUpdateSQL   = "UPDATE items SET body = hex(randomblob(19)) || '##' || substr(body, 41)"
 	countUpdatedSQL = "SELECT count(*) FROM items WHERE id <= 10000 AND substr(body, 39, 2) = '##'"
@@ -53,6 +55,7 @@ func (p *pointTrial) measureBulkRewinds(ctx context.Context) error {
 		if _, err = owner.ExecuteSQL(ctx, p.source.Name, bulkUpdateSQL); err == nil {
 			_, err = owner.SyncTenant(ctx, p.source.Name)
 		}
+		contextutil.Sleep(ctx, time.Duration(p.source.SizeBytes)*noticeDelayPerByte)
 		return rewindSample{name: p.source.Name, target: commits[0]}, err
 	})
 }

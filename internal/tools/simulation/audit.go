@@ -106,8 +106,14 @@ func (a actor) checkParentLinks(name string) {
 func hasExpectedParent(generation adminapi.Generation, earlier []adminapi.Generation) bool {
 	parent := generation.Parent
 	if parent == nil || parent.Txid > generation.BaseTxid ||
-		(parent.Txid < generation.BaseTxid) != (generation.Reason == manifest.ReasonAcceptedLoss) {
+		(parent.Txid < generation.BaseTxid) != (generation.Reason == manifest.ReasonAcceptedLoss || generation.Reason == manifest.ReasonRewind) {
 		return false
+	}
+	if generation.Reason == manifest.ReasonRewind {
+		// It names any generation that holds its target, and that must not expire first.
+		return earlier[0].BaseTxid <= parent.Txid && !slices.ContainsFunc(earlier, func(other adminapi.Generation) bool {
+			return other.ID == parent.Generation && other.BaseTxid > parent.Txid
+		})
 	}
 	for index, candidate := range slices.Backward(earlier) {
 		// A recovery inserts its generation after the links were made, and it may outlast the one that they name.

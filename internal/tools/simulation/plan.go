@@ -73,6 +73,9 @@ func drawPlan(random *rand.Rand) plan {
 	p.settings.FailoverTimeout = pickOne(random, p.settings.FailoverTimeout, 10*time.Second)
 	// The databases are small, so only these values make their copies sparse and give them standbys.
 	p.settings.SparseThresholdBytes = pickOne(random, p.settings.SparseThresholdBytes, 0, 0)
+	if p.settings.SparseThresholdBytes == 0 && p.nodeCount == 3 {
+		p.settings.RewindSwitchBytes = 1
+	}
 	p.settings.StandbySizeBytes = pickOne(random, p.settings.StandbySizeBytes, p.settings.StandbySizeBytes, 1)
 	p.settings.Acknowledge = pickOne(random, config.AcknowledgeReplica, config.AcknowledgeReplica,
 		config.AcknowledgeReplica,

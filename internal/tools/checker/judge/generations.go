@@ -1,8 +1,12 @@
 package judge
 
-import "bilberry.dev/bilberry/internal/tools/checker/history"
+import (
+	"slices"
 
-const reasonRecovery = "recovery"
+	"bilberry.dev/bilberry/internal/tools/checker/history"
+)
+
+const reasonRecovery, reasonRewind = "recovery", "rewind"
 
 func (t *tenant) listGenerationEvents() []*history.Event {
 	return t.selectEvents(func(event *history.Event) bool { return isAcknowledgedKind(event, history.KindGenerations) })
@@ -34,6 +38,15 @@ func (t *tenant) checkGenerations() {
 func (t *tenant) deriveParent(event *history.Event, index int) history.Parent {
 	generations := event.Reply.Generations
 	switch {
+	case index > 0 && generations[index].Reason == reasonRewind:
+		// It names its target, in the generation that held that txid then.
+		claimed := generations[index].Parent
+		if slices.ContainsFunc(generations[:index], func(earlier history.Generation) bool {
+			return earlier.ID == claimed.Generation && earlier.BaseTxid <= claimed.Txid && claimed.Txid < generations[index].BaseTxid
+		}) {
+			return history.Parent{Tenant: t.name, Generation: claimed.Generation, Txid: claimed.Txid}
+		}
+		return history.Parent{Tenant: t.name}
 	case index > 0:
 		// A recovery may have been inserted after the link was made.
 		previous := index - 1

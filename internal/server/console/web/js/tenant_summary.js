@@ -12,7 +12,7 @@ import { formatPreciseTime, formatTime } from "./zone.js";
 const reasonLabels = {
   create: "Created", import: "Imported", fork: "Forked", restore: "Restored in place", repair: "Repaired after damage",
   snapshot: "Requested snapshot", replay_cost: "Automatic snapshot", retention: "Retention snapshot", accepted_loss: "Continued after a loss",
-  format_upgrade: "Format upgrade",
+  format_upgrade: "Format upgrade", rewind: "Restored in place",
   recovery: "Recovered point",
 };
 
