@@ -49,6 +49,8 @@ Reviews and runs: [Review of imports, configuration, SQL replies and store error
 - [Telling a busy owner from a failed one](busy-owners.md)
 - [Quiet nodes and an outdated copy of the store](outdated-store-copies.md)
 - [One index per stream](stream-index.md)
+- [Small tails](small-tails.md)
+- [Work that follows a node's tenants](dense-nodes.md)
 - [The seal](stream-seal.md)
 - [A seal depends only on its stream](seal-depends-only-on-its-stream.md)
 - [Bulk transactions, backlogs and outages](stream-bulk.md)
