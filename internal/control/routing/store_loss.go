@@ -10,17 +10,17 @@ import (
 	"bilberry.dev/bilberry/internal/control/cluster"
 )
 
-// rebuildDuration is how long after a loss in the store other nodes may still be rewriting their objects.
+// RebuildDuration is how long after a loss in the store other nodes may still be rewriting their objects.
 // An idle node notices a loss within a minute.
-const rebuildDuration = 10 * time.Minute
+const RebuildDuration = 10 * time.Minute
 
 // ReportStoreLoss records that the store has lost an object of this node, and so perhaps any other.
 func (r *Router) ReportStoreLoss() { r.storeLossAt.Store(new(time.Now())) }
 
-// HasRecentStoreLoss reports whether ReportStoreLoss was called within rebuildDuration.
+// HasRecentStoreLoss reports whether ReportStoreLoss was called within RebuildDuration.
 func (r *Router) HasRecentStoreLoss() bool {
 	lossAt := r.storeLossAt.Load()
-	return lossAt != nil && time.Since(*lossAt) < rebuildDuration
+	return lossAt != nil && time.Since(*lossAt) < RebuildDuration
 }
 
 // mayHaveLostNames reports whether the store lacks this node's record now, or has recently lost an object of this node.

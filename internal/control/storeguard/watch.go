@@ -19,6 +19,7 @@ import (
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/datadir"
 	"bilberry.dev/bilberry/internal/control/peer"
+	"bilberry.dev/bilberry/internal/control/routing"
 	"bilberry.dev/bilberry/internal/store/clusterrecord"
 	"bilberry.dev/bilberry/internal/store/layout"
 	"bilberry.dev/bilberry/internal/store/objectstore"
@@ -32,8 +33,6 @@ const (
 	recordAuditInterval = 5 * time.Minute
 	// RefusalPollInterval separates the checks of a node that waits for its record.
 	RefusalPollInterval = time.Second
-	// rebuildDuration is how long after a rewrite of the record other nodes may still be rewriting their objects.
-	rebuildDuration = 10 * time.Minute
 	// maxRecordRetryDelay spreads the retries of nodes that change the record at once.
 	maxRecordRetryDelay = 500 * time.Millisecond
 )
@@ -180,7 +179,7 @@ func (w *Watch) checkOnce(ctx context.Context, applicant applicant, nodes []stri
 		return err
 	}
 	if !applicant.hasJoined && stored.RewrittenAt != 0 &&
-		time.Duration(w.options.Clock()-stored.RewrittenAt).Abs() < rebuildDuration {
+		time.Duration(w.options.Clock()-stored.RewrittenAt).Abs() < routing.RebuildDuration {
 		w.options.GetFleet().AddKnownNodes(stored.Nodes)
 		w.options.ReportStoreLoss()
 	}
