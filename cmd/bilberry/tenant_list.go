@@ -23,15 +23,21 @@ func newTenantListCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "list",
 		Short: "List the tenants",
-		Long: `List the tenants. A full listing reads every tenant's manifest, so use --prefix in a large cluster.
-With --store it reads a bucket or a mirror, and needs no node.`,
-		Example: "  bilberry tenant list\n  bilberry tenant list --deleted --json\n  bilberry tenant list --store s3://backups-west/production",
+		Long: `List the tenants. With --store it reads a bucket or a mirror, and needs no node.
+
+With --search, --node, --state, --sort or --limit it asks the nodes for their live tenants, with size and lag.
+That is faster and needs no store. If a node's tenants may be missing, it prints the rest and fails.`,
+		Example: "  bilberry tenant list\n  bilberry tenant list --search shop --sort lag --limit 20\n  bilberry tenant list --deleted --json\n  bilberry tenant list --store s3://backups-west/production",
 		Args:    checkArgumentCount,
 	}
 	prefix := command.Flags().String("prefix", "", "list only the names that start with `TEXT`")
 	setFlagCompletions(command, "prefix")
 	includeDeleted := command.Flags().Bool("deleted", false, "include deleted tenants that are still restorable")
+	var queryFlags *tenantQueryFlags
 	bindClusterAction(command, func(ctx context.Context, cluster *client.Client, _ []string) (commandOutput, error) {
+		if queryFlags.isSet() {
+			return queryFlags.queryTenants(ctx, cluster, *prefix)
+		}
 		entries, err := cluster.FindTenants(ctx, *prefix, *includeDeleted)
 		return formatTenantList(entries), err
 	})
@@ -39,6 +45,7 @@ With --store it reads a bucket or a mirror, and needs no node.`,
 	command.Flag("store").Usage = "read the store at `URL` instead of asking a node"
 	command.MarkFlagsMutuallyExclusive("store", "url")
 	listThroughNode := command.RunE
+	queryFlags = addTenantQueryFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if !command.Flags().Changed("store") {
 			return listThroughNode(command, arguments)
@@ -66,7 +73,7 @@ func listStoredTenants(command *cobra.Command, includeDeleted bool) (entries []a
 	// A listing otherwise writes the markers that speed up the next one.
 	readOnly := objectstore.GuardWrites(store, func(context.Context) error { return errors.ErrUnsupported })
 	for after := ""; ; {
-		page, next, err := tenant.ListEntries(command.Context(), readOnly, after, storedTenantPageSize, includeDeleted)
+		page, next, err := tenant.ListEntries(command.Context(), readOnly, after, storedTenantPageSize, includeDeleted, nil)
 		if entries, after = append(entries, page...), next; err != nil || next == "" {
 			return entries, err
 		}

@@ -66,6 +66,25 @@ type TenantSettings struct {
 type TenantList struct {
 	Tenants    List[TenantEntry] `json:"tenants"`
 	NextCursor string            `json:"next_cursor,omitempty"`
+	// MissingNodes lists the nodes whose tenants the page of a TenantQuery may lack.
+	MissingNodes []string `json:"missing_nodes,omitempty"`
+}
+
+// TenantQuery selects and orders live tenants. An empty field selects all.
+type TenantQuery struct {
+	// Search is any part of a name, in any case.
+	Search string `json:"search,omitempty"`
+	Prefix string `json:"prefix,omitempty"`
+	Node   string `json:"node,omitempty"`
+	State  string `json:"state,omitempty"`
+	Sort   string `json:"sort,omitempty"`
+}
+
+// TenantMeasures are those of TenantStatus.
+type TenantMeasures struct {
+	SizeBytes  int64   `json:"size_bytes"`
+	LagSeconds float64 `json:"lag_seconds"`
+	Protected  bool    `json:"protected"`
 }
 
 // TenantEntry identifies a tenant and its owner.
@@ -80,6 +99,8 @@ type TenantEntry struct {
 	// NameUnconfirmed is set beside NameReused if the tenant may be an interrupted creation that never held its name.
 	NameUnconfirmed bool `json:"name_unconfirmed,omitempty"`
 	ForkStatus
+	// TenantMeasures is set in the results of a TenantQuery.
+	*TenantMeasures
 }
 
 // PositionList holds the positions of one node's tenants.

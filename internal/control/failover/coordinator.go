@@ -67,13 +67,23 @@ type Coordinator struct {
 	FailoverTimeout time.Duration
 	GCGrace         time.Duration
 
-	adopted   sync.Map // chain.StreamID to struct{}
-	count     atomic.Uint64
-	ownerless ownerlessTenants
+	adopted sync.Map // chain.StreamID to struct{}
+	// unfinished holds the adopted streams that may still have a tenant without an owner.
+	unfinished sync.Map
+	count      atomic.Uint64
+	ownerless  ownerlessTenants
 }
 
 // GetCount returns the number of streams that this node has abandoned.
 func (c *Coordinator) GetCount() uint64 { return c.count.Load() }
+
+// ListFailingOverNodes returns the nodes for whose tenants this node is finding owners.
+func (c *Coordinator) ListFailingOverNodes() (nodes []string) {
+	for id := range c.unfinished.Range {
+		nodes = append(nodes, id.(chain.StreamID).Node)
+	}
+	return nodes
+}
 
 // AdoptStreams starts to reassign the tenants and collect the packs of the
 // abandoned stream last and of its node's earlier streams.
@@ -83,7 +93,9 @@ func (c *Coordinator) AdoptStreams(ctx context.Context, last chain.StreamID) {
 			continue
 		}
 		go func() {
+			c.unfinished.Store(id, struct{}{})
 			retryUntilDone(ctx, id, c.reassignTenants)
+			c.unfinished.Delete(id)
 			go retryUntilDone(ctx, id, c.forwardRanges)
 			retryUntilDone(ctx, id, c.collectPacks)
 		}()

@@ -4,22 +4,67 @@ import (
 	"context"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/control/listing"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
-// ListEntries is catalog.ListTenants with the entries of the admin API.
+// ListEntries is catalog.ListTenants with the entries of the admin API. describeServed, if not nil,
+// returns the entries of those names that need no read.
 func ListEntries(
 	ctx context.Context, store objectstore.Store, after string, limit int, includeDeleted bool,
+	describeServed func(ctx context.Context, names []string) map[string]adminapi.TenantEntry,
 ) (entries []adminapi.TenantEntry, next string, err error) {
-	tenants, next, err := catalog.ListTenants(ctx, store, after, limit, includeDeleted)
+	var served map[string]adminapi.TenantEntry
+	findServed := func(names []string) map[string]chain.TenantID {
+		if describeServed != nil {
+			served = describeServed(ctx, names)
+		}
+		ids := map[string]chain.TenantID{}
+		for name, entry := range served {
+			ids[name] = entry.ID
+		}
+		return ids
+	}
+	tenants, next, err := catalog.ListUnservedTenants(ctx, store, after, limit, includeDeleted, findServed)
 	entries = make([]adminapi.TenantEntry, len(tenants))
 	for index, listed := range tenants {
-		if listed.Manifest != nil { // Otherwise the tenant's status names the damaged object.
+		if listed.IsServed {
+			entries[index] = served[listed.Name]
+		} else if listed.Manifest != nil { // Otherwise the tenant's status names the damaged object.
 			entries[index] = DescribeEntry(listed.Manifest)
 		}
 		entries[index].Name, entries[index].NameReused = listed.Name, listed.IsFormer
 		entries[index].NameUnconfirmed = listed.IsNameUnconfirmed
 	}
 	return entries, next, err
+}
+
+// ListLiveTenants returns the tenants that hold their names here. It fails unless this node certainly owns them.
+func (m *Manager) ListLiveTenants(ctx context.Context) (live []listing.Tenant, _ error) {
+	if err := m.host.Leader.ConfirmOwnership(ctx); err != nil {
+		return nil, err
+	}
+	for _, tenant := range m.ListTenants() {
+		if m.FindByName(tenant.name) == tenant && !tenant.Deleted() {
+			live = append(live, listedTenant{tenant})
+		}
+	}
+	return live, nil
+}
+
+// listedTenant implements listing.Tenant.
+type listedTenant struct{ tenant *Tenant }
+
+func (l listedTenant) GetName() string { return l.tenant.name }
+
+func (l listedTenant) Describe() adminapi.TenantEntry {
+	status := l.tenant.LocalStatus()
+	return adminapi.TenantEntry{
+		Name: status.Name, ID: status.ID, Owner: status.Owner, CreatedAt: status.CreatedAt, ForkStatus: status.ForkStatus,
+		TenantMeasures: &adminapi.TenantMeasures{
+			SizeBytes: status.SizeBytes, LagSeconds: status.LagSeconds, Protected: status.Protected,
+		},
+	}
 }

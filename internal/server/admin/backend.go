@@ -37,6 +37,8 @@ type Backend interface {
 	ListTenants(
 		ctx context.Context, after string, limit int, includeDeleted bool,
 	) (tenants []adminapi.TenantEntry, next string, err error)
+	// FindTenants is listing.Service.FindTenants.
+	FindTenants(ctx context.Context, query adminapi.TenantQuery, cursor string, limit int) (adminapi.TenantList, error)
 	// ExplainNameReuse adds the earlier tenants of name to pointErr, if one of them may have point.
 	ExplainNameReuse(ctx context.Context, name string, point chain.Point, pointErr error) error
 	// LocalStatuses returns the status of each tenant of this node, without I/O.

@@ -45,8 +45,8 @@ func (h *Handler) ListEndpoints() []gateway.Endpoint {
 		{Pattern: "POST " + tenant + "/tokens/revoke", Name: "revoke_tokens", Access: owner, ForkRule: gateway.CreatorOnly,
 			Body: gateway.JSONBody, AllowsDeleted: true, Serve: onOwner(h.serveRevokeTokens)},
 
-		{Pattern: "GET /v1/tenants", Name: "list_tenants", Query: []string{"cursor", "limit", "include_deleted", "prefix"},
-			Serve: h.serveTenantList},
+		{Pattern: "GET /v1/tenants", Name: "list_tenants", Serve: h.serveTenantList,
+			Query: []string{"cursor", "limit", "include_deleted", "prefix", "search", "node", "state", "sort"}},
 		{Pattern: "GET /v1/nodes", Name: "list_nodes", Query: []string{"cursor", "limit"}, Serve: h.serveNodeList},
 		{Pattern: "POST /v1/nodes/{node}/drain", Name: "drain", Serve: h.serveDrain},
 		{Pattern: "POST /v1/nodes/{node}/remove", Name: "remove_node", Body: gateway.JSONBody, Serve: h.serveRemoveNode},

@@ -6,11 +6,15 @@ import (
 	"strings"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/control/listing"
 	"bilberry.dev/bilberry/internal/server/gateway"
 	"bilberry.dev/bilberry/internal/store/catalog"
 )
 
 func (h *Handler) serveTenantList(c *gateway.Call) error {
+	if slices.ContainsFunc([]string{"search", "node", "state", "sort"}, c.Query.Has) {
+		return h.serveTenantQuery(c)
+	}
 	limit, err := c.GetLimitParameter()
 	if err != nil {
 		return err
@@ -28,6 +32,22 @@ func (h *Handler) serveTenantList(c *gateway.Call) error {
 	}).listWithPrefix(cursor, prefix)
 	tenants = slices.DeleteFunc(tenants, func(tenant adminapi.TenantEntry) bool { return tenant.DeletedAt != nil && !includeDeleted })
 	return c.WriteResult(adminapi.TenantList{Tenants: tenants, NextCursor: next}, err)
+}
+
+func (h *Handler) serveTenantQuery(c *gateway.Call) error {
+	if includeDeleted, err := c.GetBoolParameter("include_deleted"); err != nil {
+		return err
+	} else if includeDeleted {
+		return c.NewParameterError("include_deleted", "false beside search, node, state or sort, which find live tenants")
+	}
+	limit, err := c.GetLimitParameterUpTo(listing.MaxLimit)
+	if err != nil {
+		return err
+	}
+	return c.WriteResult(h.backend.FindTenants(c.GetContext(), adminapi.TenantQuery{
+		Search: c.Query.Get("search"), Prefix: c.Query.Get("prefix"),
+		Node: c.Query.Get("node"), State: c.Query.Get("state"), Sort: c.Query.Get("sort"),
+	}, c.Query.Get("cursor"), limit))
 }
 
 // tenantLister returns the page of tenants that follows the name after, and the cursor of the next page.

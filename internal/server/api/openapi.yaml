@@ -18,6 +18,13 @@ paths:
         - &limit {$ref: "#/components/parameters/limit"}
         - &include_deleted {$ref: "#/components/parameters/include_deleted"}
         - {name: prefix, in: query, description: Only names that start with it., schema: {type: string}}
+        - name: search
+          in: query
+          description: Any part of a name, in any case. With search, node, state or sort, the owners list their live tenants without the store, with size_bytes, lag_seconds and protected, and limit may be 10,000.
+          schema: {type: string, maxLength: 128}
+        - {name: node, in: query, description: Only the tenants of this node., schema: {type: string}}
+        - {name: state, in: query, description: Lagging means over 2 s., schema: {type: string, enum: [protected, unprotected, lagging, fork]}}
+        - {name: sort, in: query, description: Names ascend in byte order; lag and size descend., schema: {type: string, enum: [name, lag, size]}}
       responses:
         "200": {description: One page., content: {application/json: {schema: {$ref: "#/components/schemas/TenantList"}}}}
         default: &error {$ref: "#/components/responses/Error"}
@@ -452,9 +459,15 @@ components:
         forked_from: *origin
         expires_at: *time
         shared: *boolean
+        size_bytes: *integer
+        lag_seconds: {type: number}
+        protected: *boolean
     TenantList:
       type: object
-      properties: {tenants: {type: array, items: {$ref: "#/components/schemas/TenantEntry"}}, next_cursor: *string}
+      properties:
+        tenants: {type: array, items: {$ref: "#/components/schemas/TenantEntry"}}
+        next_cursor: *string
+        missing_nodes: {type: array, items: *string, description: Nodes whose tenants the page may lack.}
     TenantPosition:
       type: object
       properties: {name: *string, commit_txid: *integer, backup_txid: *integer}

@@ -1,9 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
@@ -22,6 +25,27 @@ func (c *Client) FindTenants(ctx context.Context, prefix string, includeDeleted 
 		query.Set("limit", "100") // The node reads this many manifests for a page, however few names match.
 	}
 	return c.readTenantPages(ctx, "/v1/tenants", query)
+}
+
+// maxQueryLimit is the largest page of an adminapi.TenantQuery.
+const maxQueryLimit = 10_000
+
+// QueryTenants returns the first maxCount live tenants that match query, or all of them if maxCount is zero.
+func (c *Client) QueryTenants(ctx context.Context, query adminapi.TenantQuery, maxCount int) (list adminapi.TenantList, _ error) {
+	maxCount = cmp.Or(maxCount, math.MaxInt)
+	values := url.Values{
+		"search": {query.Search}, "prefix": {query.Prefix}, "node": {query.Node}, "state": {query.State}, "sort": {query.Sort},
+	}
+	for {
+		values.Set("cursor", list.NextCursor)
+		values.Set("limit", strconv.Itoa(min(maxQueryLimit, maxCount-len(list.Tenants))))
+		page, err := Call[adminapi.TenantList](ctx, c, http.MethodGet, "/v1/tenants?"+values.Encode(), nil)
+		list.Tenants, list.NextCursor = append(list.Tenants, page.Tenants...), page.NextCursor
+		list.MissingNodes = slices.Compact(slices.Sorted(slices.Values(append(list.MissingNodes, page.MissingNodes...))))
+		if err != nil || list.NextCursor == "" || len(list.Tenants) >= maxCount {
+			return list, err
+		}
+	}
 }
 
 func (c *Client) readTenantPages(ctx context.Context, path string, query url.Values) ([]adminapi.TenantEntry, error) {

@@ -83,13 +83,16 @@ func (c *Call) GetBoolParameter(name string) (bool, error) {
 }
 
 // GetLimitParameter returns the page size of a listing.
-func (c *Call) GetLimitParameter() (int, error) {
+func (c *Call) GetLimitParameter() (int, error) { return c.GetLimitParameterUpTo(maxPageLimit) }
+
+// GetLimitParameterUpTo is GetLimitParameter for pages of up to maxLimit items.
+func (c *Call) GetLimitParameterUpTo(maxLimit int) (int, error) {
 	if !c.Query.Has("limit") {
 		return defaultPageLimit, nil
 	}
 	limit, err := strconv.Atoi(c.Query.Get("limit"))
-	if err != nil || limit < 1 || limit > maxPageLimit {
-		return 0, c.NewParameterError("limit", "an integer from 1 to "+strconv.Itoa(maxPageLimit))
+	if err != nil || limit < 1 || limit > maxLimit {
+		return 0, c.NewParameterError("limit", "an integer from 1 to "+strconv.Itoa(maxLimit))
 	}
 	return limit, nil
 }

@@ -139,15 +139,6 @@ func (b backend) Fork(ctx context.Context, request admin.ForkRequest) (admin.Ten
 	return apiTenant{created, b.node}, position, err
 }
 
-func (b backend) ListTenants(
-	ctx context.Context, after string, limit int, includeDeleted bool,
-) ([]adminapi.TenantEntry, string, error) {
-	if err := b.waitUntilJoined(ctx); err != nil {
-		return nil, "", err
-	}
-	return tenant.ListEntries(ctx, b.store, after, limit, includeDeleted)
-}
-
 func (b backend) ExplainNameReuse(ctx context.Context, name string, point chain.Point, pointErr error) error {
 	return catalog.ExplainNameReuse(ctx, b.store, name, point, pointErr)
 }

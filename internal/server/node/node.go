@@ -318,6 +318,7 @@ func (n *node) addPeerRoutes(publicHandler *api.Handler) http.Handler {
 	n.membership.HandleProbes(peers, n.getProbeStatus)
 	n.membership.HandleAliasProbes(peers)
 	n.reassigner.HandlePeers(peers)
+	n.newListing().HandlePeers(peers)
 	advanceMarkMethod.Handle(peers, n.advanceMark)
 	n.rebuilder.HandlePeers(peers)
 	n.packs.HandlePeers(peers)

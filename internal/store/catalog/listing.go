@@ -32,6 +32,8 @@ type ListedTenant struct {
 	Name string
 	// Manifest is nil if it, or the binding of Name, is damaged.
 	Manifest *manifest.Manifest
+	// IsServed is set instead of Manifest if the caller has described the tenant.
+	IsServed bool
 	// IsFormer is set if Name has been reused.
 	IsFormer bool
 	// IsNameUnconfirmed is set on a former tenant that may be an interrupted creation, and so may never have held Name.
@@ -43,6 +45,15 @@ type ListedTenant struct {
 // With includeDeleted, each name's former tenants follow its newest one, beyond limit if necessary.
 func ListTenants(
 	ctx context.Context, store objectstore.Store, after string, limit int, includeDeleted bool,
+) (tenants []ListedTenant, next string, err error) {
+	return ListUnservedTenants(ctx, store, after, limit, includeDeleted, func([]string) map[string]chain.TenantID { return nil })
+}
+
+// ListUnservedTenants is ListTenants, but reads nothing of the tenants that findServed returns for the page's names.
+// Their results have no Manifest, and IsServed.
+func ListUnservedTenants(
+	ctx context.Context, store objectstore.Store, after string, limit int, includeDeleted bool,
+	findServed func(names []string) map[string]chain.TenantID,
 ) (tenants []ListedTenant, next string, err error) {
 	var candidates []listedName
 	scannedCount, tenantCount, lastName := 0, 0, ""
@@ -59,9 +70,13 @@ func ListTenants(
 			candidates, tenantCount = append(candidates, listed), tenantCount+count
 		}
 	}
-	lists := make([][]ListedTenant, len(candidates))
+	lists, names := make([][]ListedTenant, len(candidates)), make([]string, len(candidates))
+	for index, listed := range candidates {
+		names[index] = listed.name
+	}
+	served := findServed(names)
 	group, ctx := errgroup.WithContext(ctx)
-	page := &pageReader{store: store, includeDeleted: includeDeleted}
+	page := &pageReader{store: store, includeDeleted: includeDeleted, served: served}
 	group.SetLimit(listingConcurrency)
 	for index, listed := range candidates {
 		group.Go(func() (err error) {
@@ -88,6 +103,7 @@ func (n listedName) countTenants(includeDeleted bool) (count int) {
 type pageReader struct {
 	store            objectstore.Store
 	includeDeleted   bool
+	served           map[string]chain.TenantID
 	hasMarkingFailed atomic.Bool
 }
 
@@ -102,6 +118,9 @@ func (p *pageReader) repairMarkers(ctx context.Context, listed listedName, kind 
 }
 
 func (p *pageReader) readTenants(ctx context.Context, listed listedName) (tenants []ListedTenant, _ error) {
+	if id, isServed := p.served[listed.name]; isServed {
+		return p.appendFormerTenants(ctx, []ListedTenant{{Name: listed.name, IsServed: true}}, listed, id)
+	}
 	current, kind, err := readMarkedState(ctx, p.store, listed)
 	switch {
 	case failure.CodeOf(err) == failure.TenantNotFound:
@@ -115,10 +134,16 @@ func (p *pageReader) readTenants(ctx context.Context, listed listedName) (tenant
 	if !current.IsTombstone() && (p.includeDeleted || !current.IsDeleted()) {
 		tenants = append(tenants, ListedTenant{Name: listed.name, Manifest: current})
 	}
+	return p.appendFormerTenants(ctx, tenants, listed, current.Tenant)
+}
+
+func (p *pageReader) appendFormerTenants(
+	ctx context.Context, tenants []ListedTenant, listed listedName, newest chain.TenantID,
+) ([]ListedTenant, error) {
 	if !p.includeDeleted {
 		return tenants, nil
 	}
-	formerTenants, err := listed.readFormerTenants(ctx, p.store, current.Tenant)
+	formerTenants, err := listed.readFormerTenants(ctx, p.store, newest)
 	for _, former := range formerTenants {
 		tenants = append(tenants, ListedTenant{
 			Name: listed.name, Manifest: former, IsFormer: true, IsNameUnconfirmed: listed.isInferred(former.Tenant),

@@ -173,3 +173,9 @@ func (n *Node) ReadAttempt(ctx context.Context, digest attempt.Digest) (adminapi
 	}
 	return attempt.ReadOperation(ctx, n.Cluster.store, digest)
 }
+
+// FindTenants implements admin.Backend. It ignores the query.
+func (n *Node) FindTenants(ctx context.Context, _ adminapi.TenantQuery, cursor string, limit int) (adminapi.TenantList, error) {
+	entries, next, err := n.ListTenants(ctx, cursor, limit, false)
+	return adminapi.TenantList{Tenants: entries, NextCursor: next}, err
+}

@@ -6,12 +6,13 @@ import { createFleetPage } from "./fleet_page.js";
 import { createLoginForm } from "./login.js";
 import { clearOperations } from "./operation.js";
 import { createSearch } from "./search.js";
+import { createTenantListPage } from "./tenant_list_page.js";
 import { createTenantPage } from "./tenant_page.js";
 import { createZoneSelect } from "./zone.js";
 
 const main = createElement("main", { tabindex: "-1" });
 const header = createElement("header", { hidden: "" },
-  createBrand(), createElement("nav", {}, createElement("a", { href: "#" }, "Fleet")),
+  createBrand(), createElement("nav", {}, createElement("a", { href: "#" }, "Fleet"), " ", createElement("a", { href: "#tenants" }, "Tenants")),
   createSearch(), createZoneSelect(), createButton("Sign out", { id: "sign-out" }, signOut));
 let pageController = new AbortController();
 
@@ -34,6 +35,7 @@ function showPage(title, isSignedIn, createPage) {
 function showRoute() {
   const route = new URLSearchParams(location.hash.slice(1));
   const name = route.get("tenant");
+  if (route.has("tenants")) return showPage("Tenants", true, createTenantListPage);
   showPage(name || "Fleet", true, (signal) => (name ? createTenantPage(name, route.get("id"), signal) : createFleetPage(signal)));
 }
 

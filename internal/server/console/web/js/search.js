@@ -1,5 +1,5 @@
-// The combobox that finds tenants by the prefix of their name.
-/** @import { TenantEntry } from "./types.js" */
+// The combobox that finds tenants by their name.
+/** @import { TenantEntry, TenantList } from "./types.js" */
 import { callApi } from "./api.js";
 import { createBadge, getTenantHash } from "./components.js";
 import { createElement, setChildren } from "./dom.js";
@@ -9,12 +9,30 @@ import { formatTime } from "./zone.js";
 
 const maxMatchCount = 8;
 
-/** @type {(prefix: string, signal: AbortSignal) => Promise<TenantEntry[]>} */
-async function findTenants(prefix, signal) {
-  /** @type {{tenants: TenantEntry[]}} */
-  const page = await callApi("v1/tenants", { query: { prefix, limit: `${maxMatchCount + 1}`, include_deleted: "true" }, signal });
-  const getSortKey = (/** @type {TenantEntry} */ tenant) => `${tenant.name} ${tenant.name_reused ? tenant.id : ""}`;
-  return page.tenants.sort((first, second) => (getSortKey(first) < getSortKey(second) ? -1 : 1));
+/**
+ * The nodes find live tenants by any part of the name. Only the store has the deleted ones, which it finds by prefix.
+ * @type {(text: string, signal: AbortSignal, onResult: (tenants: TenantEntry[], warning: string) => void) => Promise<void>}
+ */
+async function findTenants(text, signal, onResult) {
+  /** @type {Map<string, TenantEntry>} */
+  const found = new Map();
+  let warning = "";
+  /** @param {Record<string, string>} query */
+  async function addPage(query) {
+    /** @type {TenantList<TenantEntry>} */
+    const page = await callApi("v1/tenants", { query: { ...query, limit: `${maxMatchCount + 1}` }, signal });
+    // The names that start with text come first.
+    for (const tenant of page.tenants) found.set(`${+!tenant.name.startsWith(text)} ${tenant.name} ${tenant.name_reused ? tenant.id : ""}`, tenant);
+    if (page.missing_nodes) warning = `Tenants of ${page.missing_nodes.join(", ")} may be missing.`;
+    if (found.size > 0) reportMatches();
+  }
+  const reportMatches = () => onResult([...found].sort(([first], [second]) => (first < second ? -1 : 1)).map(([, tenant]) => tenant), warning);
+  const [live, stored] = await Promise.allSettled([addPage({ search: text }), addPage({ prefix: text, include_deleted: "true" })]);
+  signal.throwIfAborted();
+  if (live.status === "rejected" && stored.status === "rejected") throw stored.reason;
+  if (stored.status === "rejected") warning += " Deleted tenants were not searched.";
+  if (live.status === "rejected") warning += " Only the start of names was searched.";
+  reportMatches();
 }
 
 /** @param {TenantEntry} tenant */
@@ -42,11 +60,12 @@ export function createSearch() {
 
   /** @type {(tenants: TenantEntry[], message?: string) => void} */
   function showMatches(tenants, message) {
+    const activeId = matches[activeIndex]?.id;
     matches = tenants;
     setChildren(list, ...tenants.map(createOption), message && createElement("li", { class: "muted", role: "status" }, message));
     list.hidden = list.childElementCount === 0;
     input.ariaExpanded = String(!list.hidden);
-    activateOption(-1);
+    activateOption(tenants.findIndex((tenant) => tenant.id === activeId));
   }
 
   /** @type {(tenant: TenantEntry, index: number) => HTMLElement} */
@@ -77,14 +96,14 @@ export function createSearch() {
   }
 
   input.addEventListener("input", () => {
-    const prefix = input.value.trim();
-    if (!prefix) return closeList();
+    const text = input.value.trim();
+    if (!text) return closeList();
     activateOption(-1);
-    task.run(150, async (signal) => {
-      const tenants = await findTenants(prefix, signal);
-      if (tenants.length === 0) showMatches([], `No tenant name starts with “${prefix}”. Names are case-sensitive.`);
-      else showMatches(tenants.slice(0, maxMatchCount), tenants.length > maxMatchCount ? "More tenants match. Keep typing." : "");
-    }, (error) => showMatches([], `${formatError(error)} Enter opens the name as typed.`));
+    task.run(150, (signal) => findTenants(text, signal, (tenants, warning) => {
+      const hint = tenants.length > maxMatchCount ? "More tenants match. Keep typing." : "";
+      const message = tenants.length === 0 ? `No live tenant has “${text}” in its name.` : hint;
+      showMatches(tenants.slice(0, maxMatchCount), `${message} ${warning}`.trim());
+    }), (error) => showMatches([], `${formatError(error)} Enter opens the name as typed.`));
   });
   input.addEventListener("keydown", (event) => {
     if (event.key === "ArrowDown") activateOption(Math.min(activeIndex + 1, matches.length - 1));

@@ -4,6 +4,8 @@ export interface Receipt { txid: number; timestamp: string; checksum: string }
 export interface TxidRange { from_txid: number; to_txid: number; from_time: string; to_time: string }
 export interface Failure { code: string; message: string }
 export interface TenantEntry { name: string; id: string; owner: string; created_at: string; deleted_at?: string; name_reused?: boolean; name_unconfirmed?: boolean }
+export interface ListedTenant extends TenantEntry { size_bytes: number; lag_seconds: number; protected: boolean }
+export interface TenantList<Entry> { tenants: Entry[]; next_cursor?: string; missing_nodes?: string[] }
 /** The console adds address, the name or `id:ID` in the tenant's paths. A name can be reused, so calls also send id. */
 export interface TenantReference { address: string; name: string; id: string }
 

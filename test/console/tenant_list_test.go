@@ -1,0 +1,29 @@
+package console_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/adminapi"
+)
+
+func TestTenantsAreFoundByAnyPartOfTheirName(t *testing.T) {
+	f := startFixture(t)
+	_, err := f.admin.CreateTenant(t.Context(), "WorkBench", adminapi.CreateRequest{})
+	require.NoError(t, err)
+	b := openBrowser(t, f.consoleURL+"#tenants")
+	b.signIn(f.Info.AdminToken)
+	b.waitForText("#tenant-list", "shop")
+	b.requireElementCount("#tenant-list tbody tr", 2)
+	b.saveScreenshots("tenants")
+	b.typeText("#list-search", "none")
+	b.waitForText("#tenant-list", "No live tenant matches")
+	b.typeText("#list-search", "kb")
+	b.waitForText("#tenant-list", "WorkBench")
+	b.requireElementCount("#tenant-list tbody tr", 1)
+	b.typeText("#list-node", "node-9")
+	b.waitForText("#tenant-list [role=alert]", "not registered")
+	b.typeText("#search", "BENCH")
+	b.waitForText("#matches [role=option]", "WorkBench")
+}
