@@ -66,7 +66,6 @@ const probeMethod peer.Method[Record, Status] = "probe"
 func (m *Membership) HandleProbes(server *peer.Server, getStatus func() Status) {
 	m.statusFunc.Store(&getStatus)
 	reloadRecordMethod.Handle(server, m.reloadRecord)
-	probeCallerMethod.Handle(server, m.probeCaller)
 	probeMethod.Handle(server, func(ctx context.Context, caller Record) (Status, error) {
 		status := getStatus()
 		if err := m.learnRecord(ctx, caller, status.Ready); err != nil {

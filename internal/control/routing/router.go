@@ -18,6 +18,7 @@ import (
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/directory"
 	"bilberry.dev/bilberry/internal/control/failover"
+	"bilberry.dev/bilberry/internal/control/health"
 	"bilberry.dev/bilberry/internal/control/peer"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/pack"
@@ -34,9 +35,9 @@ const (
 	// routeTimeout is how long a request waits for a tenant to have a reachable owner.
 	routeTimeout       = 5 * time.Second
 	routeRetryInterval = 250 * time.Millisecond
-	ownerPollInterval  = cluster.PollInterval
+	ownerPollInterval  = health.PollInterval
 	// routeHoldTime is how long after its owner was last ready a route is not read again. It covers the start of a process.
-	routeHoldTime = cluster.RestartDuration
+	routeHoldTime = health.RestartDuration
 	// Every node may wait for the tenants of one failed node, so these bound what a waiting node
 	// sends, per second and in a burst. See journal/fleet.md.
 	manifestRereadInterval = time.Second

@@ -24,7 +24,7 @@ func (h *Handler) serveCreate(c *gateway.Call) error {
 		return h.createLocally(c)
 	}
 	c.MayTryOtherNode = func(target peer.Address) bool {
-		return !c.IsBodyConsumed() && h.gateway.Membership.HasOwnFault(c.GetContext(), target.Node)
+		return !c.IsBodyConsumed() && h.detector.HasOwnFault(c.GetContext(), target.Node)
 	}
 	return h.runOnPlacedNode(c.GetContext(), !c.IsImport(), func(target peer.Address) (err error) {
 		if target.Node == h.gateway.Config.NodeID {

@@ -4,6 +4,7 @@ package admin
 import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
+	"bilberry.dev/bilberry/internal/control/health"
 	"bilberry.dev/bilberry/internal/control/peer"
 	"bilberry.dev/bilberry/internal/server/gateway"
 	"bilberry.dev/bilberry/internal/server/operation"
@@ -26,6 +27,7 @@ type Handler struct {
 	gateway      *gateway.Gateway
 	operations   *operation.Runner
 	backend      Backend
+	detector     *health.Detector
 	expiryClock  clock.Clock
 	recordPeriod func(chain.TenantID, *engine.Ownership)
 }
@@ -34,6 +36,7 @@ type Handler struct {
 func NewHandler(options Options) *Handler {
 	return &Handler{
 		gateway: options.Gateway, operations: options.Operations, backend: options.Backend,
+		detector:    health.NewDetector(options.Gateway.Config.NodeID, options.Gateway.Membership),
 		expiryClock: options.ExpiryClock, recordPeriod: options.RecordPeriod,
 	}
 }

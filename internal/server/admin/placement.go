@@ -26,7 +26,7 @@ func (h *Handler) runOnPlacedNode(ctx context.Context, isRepeatable bool, create
 		}
 		err = create(target)
 		if code := failure.CodeOf(err); isRepeatable && (code == failure.BacklogFull ||
-			code == failure.Unavailable && !gateway.IsMisrouted(err) && h.gateway.Membership.HasOwnFault(ctx, target.Node)) {
+			code == failure.Unavailable && !gateway.IsMisrouted(err) && h.detector.HasOwnFault(ctx, target.Node)) {
 			refusal = err
 		} else if !gateway.IsMisrouted(err) {
 			return err

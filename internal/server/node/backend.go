@@ -61,7 +61,7 @@ func (b backend) Route(ctx context.Context, name string, refresh bool) (gateway.
 		return gateway.Route{}, err
 	}
 	location, err := b.router.Locate(ctx, name, refresh)
-	if err == nil && !refresh && b.membership.IsStuckStarting(ctx, location.Node) {
+	if err == nil && !refresh && b.detector.IsStuckStarting(ctx, location.Node) {
 		// A node that has not joined cannot tell its caller that the tenant has failed over.
 		location, err = b.router.Locate(ctx, name, true)
 	}

@@ -37,5 +37,5 @@ func (b backend) mayReplaceReplica(ctx context.Context, owner string) (bool, err
 // while this node and two others have it: those can be the owner and the replica of its tenants.
 func (b backend) isAloneWithoutStore(ctx context.Context, owner string) bool {
 	status, err := b.membership.Probe(ctx, owner, 0)
-	return err == nil && status.LacksStore && b.store.IsHealthy() && b.membership.CanServeWithout(ctx, owner, 3)
+	return err == nil && status.LacksStore && b.store.IsHealthy() && b.detector.CanServeWithout(ctx, owner, 3)
 }

@@ -25,6 +25,7 @@ import (
 	"bilberry.dev/bilberry/internal/control/datadir"
 	"bilberry.dev/bilberry/internal/control/failover"
 	"bilberry.dev/bilberry/internal/control/faults"
+	"bilberry.dev/bilberry/internal/control/health"
 	"bilberry.dev/bilberry/internal/control/packcache"
 	"bilberry.dev/bilberry/internal/control/peer"
 	"bilberry.dev/bilberry/internal/control/placement"
@@ -73,6 +74,7 @@ type node struct {
 	router       *routing.Router
 	placement    *placement.Policy
 	reassigner   *failover.Reassigner
+	detector     *health.Detector
 	failover     *failover.Coordinator
 	replication  *replication.Service
 	blockCache   *blockcache.Cache
@@ -192,7 +194,7 @@ func newNode(lifetime context.Context, settings config.Config, version string, e
 	n.membership.OnPeerTime = n.clock.ObservePeer
 	n.upgrade.Membership = n.membership
 	n.blockedLogs = acceptloss.NewBlockedLogs(lifetime, n.store)
-	n.placement = placement.NewPolicy(n.membership)
+	n.placement, n.detector = placement.NewPolicy(n.membership), health.NewDetector(settings.NodeID, n.membership)
 	n.reassigner = failover.NewReassigner(n.store, n.membership, n.placement)
 	n.router = routing.NewRouter(n.store, n.membership, n.reassigner, settings.FailoverTimeout)
 	n.blockCache = blockcache.New(n.resources.Machine.PlanMemory().BlockCacheBytes)
@@ -318,6 +320,7 @@ func (n *node) addPeerRoutes(publicHandler *api.Handler) http.Handler {
 	n.membership.HandleProbes(peers, n.getProbeStatus)
 	n.membership.HandleAliasProbes(peers)
 	n.reassigner.HandlePeers(peers)
+	n.detector.HandlePeers(peers)
 	n.newListing().HandlePeers(peers)
 	advanceMarkMethod.Handle(peers, n.advanceMark)
 	n.rebuilder.HandlePeers(peers)

@@ -19,7 +19,7 @@ func (n *node) newRecordWatch(store objectstore.Store) *storeguard.Watch {
 
 func (n *node) newFaultMonitor() *faults.Monitor {
 	return faults.NewMonitor(faults.Options{
-		Config: &n.config, FS: n.files, Peers: n.membership, Failover: n.failover, IsStoreHealthy: n.store.IsHealthy,
+		Config: &n.config, FS: n.files, Peers: n.detector, Failover: n.failover, IsStoreHealthy: n.store.IsHealthy,
 		GetTenants: func() faults.Tenants {
 			if current := n.current.Load(); current != nil {
 				return current.Tenants
