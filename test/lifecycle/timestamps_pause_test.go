@@ -181,6 +181,7 @@ func TestReadingOfTheStoreClockKeepsTheLagUnderTwoSeconds(t *testing.T) {
 	} {
 		t.Run(label, func(t *testing.T) {
 			runTimeline(t, 3, func(l *timeline) {
+				l.Store.RefusePresignedRequests()
 				injectFault(l)
 				for range 10 {
 					l.commitWithoutSync()

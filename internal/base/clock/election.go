@@ -12,6 +12,8 @@ const (
 	MaxStoreSkew = 15 * time.Minute
 	// tolerance is the difference up to which a clock votes for a time.
 	tolerance = 100 * time.Millisecond
+	// MaxUnnoticedPause is how far the store may be ahead of a node that it has checked.
+	MaxUnnoticedPause = Resolution + tolerance
 	// minRemoteJumpVoteCount exceeds the two votes of a machine that runs both a node and the store.
 	minRemoteJumpVoteCount = 3
 )
@@ -32,7 +34,7 @@ func (i interval) contradicts(candidate offset) bool { return i.getDistance(cand
 
 // rulesOutPause reports whether the clock is at most Resolution ahead of candidate. The wide interval of a slow answer does not.
 func (i interval) rulesOutPause(candidate offset) bool {
-	return i.high-candidate <= Resolution+tolerance
+	return i.high-candidate <= MaxUnnoticedPause
 }
 
 func (i interval) extendTo(other interval) interval {

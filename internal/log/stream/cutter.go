@@ -137,15 +137,13 @@ func (c *cutter) cutPack(ctx context.Context) error {
 	if err := c.scanLog(); err != nil {
 		return err
 	}
-	c.readStoreClock(ctx)
 	directory := &pack.Pack{Progress: pack.Progress{ClosedTime: c.closure.closedTime, ScannedOffset: c.scannedOffset.Load()}}
 	body := c.batcher.fillPack(directory)
 	c.bulk.startUploads(ctx, c.batcher.active)
-	addedRanges, err := c.addTimes(ctx, directory)
-	if err != nil {
+	next := &pendingPack{directory: directory, bodySize: len(body)}
+	if err := c.addTimes(ctx, next); err != nil {
 		return err
 	}
-	next := &pendingPack{directory: directory, addedRanges: addedRanges}
 
 	// A pack of an idle log does not count as a cut, so the next commit ships at once.
 	hasProgress := len(directory.Events) > 0 || directory.ScannedOffset > startOffset
@@ -155,7 +153,7 @@ func (c *cutter) cutPack(ctx context.Context) error {
 	isClosing := isIdle && c.needsClosingPack
 	c.needsClosingPack = hasProgress || c.needsClosingPack && !isClosing
 	switch heartbeatTime := c.getHeartbeatTime(input); {
-	case len(directory.Events) > 0 || c.closure.flushCount > servedFlushCount || isRequested || len(addedRanges) > 0:
+	case len(directory.Events) > 0 || c.closure.flushCount > servedFlushCount || isRequested || len(next.addedRanges) > 0:
 		c.submitPack(ctx, packRegular, next, body)
 	case isClosing:
 		c.submitPack(ctx, packClosing, next, body)
@@ -167,6 +165,9 @@ func (c *cutter) cutPack(ctx context.Context) error {
 
 func (c *cutter) submitPack(ctx context.Context, kind packKind, next *pendingPack, body []byte) {
 	c.sequence++
+	if next.deadline != nil {
+		c.check.last = next.deadline.verdict
+	}
 	c.lastPackTime = time.Now()
 	directory := next.directory
 	directory.Stream, directory.ID = c.writer.id, pack.ID{Epoch: c.writer.epoch, Sequence: c.sequence}

@@ -5,11 +5,17 @@ import (
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/clock"
+	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/format/pack"
 )
 
-// clockKeyName is an absent object of each stream. The answer to its HEAD request has the store's time.
+// Only the store's clock shows that every node was paused before a commit, and no pack may publish that commit without
+// its range. While no clock is in doubt, a pack has a deadline that the store enforces. Otherwise the writer reads the
+// store's clock first. Packs get their final ranges in order, so that none repeats a range which an earlier one replaced.
+
+// clockKeyName is an absent object of each stream. The answer to its GET request has the store's time.
 const clockKeyName = "clock"
 
 // clockCheck is how far readings of the store's clock have followed the log.
@@ -17,46 +23,93 @@ type clockCheck struct {
 	// offset is the end of the log at startTime, when the last reading began.
 	offset    uint64
 	startTime time.Time
-	// checkedTime is the last closed time through which a reading has shown or ruled out a pause.
+	// last is the verdict of the last pack.
+	last *timeVerdict
+}
+
+// timeVerdict is what the store's clock has shown of one pack.
+type timeVerdict struct {
+	// settled is closed once the pack's ranges are final, and checkedTime is set.
+	settled chan struct{}
+	// checkedTime is the last closed time through which the store has shown or ruled out a pause.
 	checkedTime chain.Time
 }
 
-// readStoreClock follows the scan. Only the store's clock shows that every node was paused before a commit.
-func (c *cutter) readStoreClock(ctx context.Context) {
+func newSettledVerdict(checkedTime chain.Time) *timeVerdict {
+	verdict := &timeVerdict{settled: make(chan struct{})}
+	verdict.settle(checkedTime)
+	return verdict
+}
+
+func (v *timeVerdict) settle(checkedTime chain.Time) {
+	v.checkedTime = checkedTime
+	close(v.settled)
+}
+
+// packDeadline is the state of a pack whose upload checks the clock.
+type packDeadline struct {
+	getDeadline       func() time.Time
+	cutTime           time.Time
+	previous, verdict *timeVerdict
+}
+
+// addTimes follows the scan. It states the uncertain ranges in the directory of next.
+func (c *cutter) addTimes(ctx context.Context, next *pendingPack) error {
 	recorder := c.publisher.options.TimeRecorder
 	if recorder == nil {
-		return
+		return nil
+	}
+	// The time is read first, because a later correction of it has ranges.
+	moment := recorder.ReadMoment()
+	if c.publisher.mayUseDeadline() && recorder.BoundError() == (clock.ErrorBound{}) && len(recorder.ListUnstored()) == 0 {
+		next.deadline = &packDeadline{
+			getDeadline: moment.NewDeadline(), cutTime: time.Now(),
+			previous: c.check.last, verdict: &timeVerdict{settled: make(chan struct{})},
+		}
+		return c.publisher.stateRanges(ctx, next, 0, nil)
+	}
+	if !contextutil.WaitForEvent(ctx, c.check.last.settled) {
+		return ctx.Err()
 	}
 	hasNewEntries := c.scannedOffset.Load() > c.check.offset
 	if hasNewEntries {
 		c.check.offset, c.check.startTime = c.log.End(), time.Now()
 	}
 	if hasNewEntries || recorder.HasUncheckedStep() {
-		recorder.ReadStoreClock(ctx, c.writer.id.KeyPrefix()+clockKeyName)
+		recorder.ReadStoreClock(ctx, c.writer.id.KeyPrefix()+clockKeyName, time.Now())
 	}
+	checkedTime, err := c.publisher.addCheckedTimes(ctx, next, c.check.startTime, c.check.last.checkedTime)
+	c.check.last = newSettledVerdict(checkedTime)
+	return err
 }
 
-// addTimes states the uncertain ranges in directory, or before format 5 in the time records.
-// It returns those of them that no published pack has.
-func (c *cutter) addTimes(ctx context.Context, directory *pack.Pack) (added pack.TenantRanges, _ error) {
-	recorder := c.publisher.options.TimeRecorder
-	if recorder == nil || ctx.Err() != nil {
-		return nil, ctx.Err()
+// addCheckedTimes follows a reading of the store's clock at or after startTime. It returns checkedTime after next.
+func (p *publisher) addCheckedTimes(
+	ctx context.Context, next *pendingPack, startTime time.Time, checkedTime chain.Time,
+) (chain.Time, error) {
+	recorder := p.options.TimeRecorder
+	if recorder.IsCheckedSince(startTime) {
+		return next.directory.ClosedTime, p.stateRanges(ctx, next, 0, recorder.ListUnstored())
 	}
-	times, closedTime := &pack.Times{}, directory.ClosedTime
-	if recorder.IsCheckedSince(c.check.startTime) {
-		c.check.checkedTime = closedTime
-	} else {
-		times.UncheckedAfter = max(c.check.checkedTime, 1)
+	return checkedTime, p.stateRanges(ctx, next, max(checkedTime, 1), recorder.ListUnstored())
+}
+
+// stateRanges sets the Times of next, or before format 5 writes the time records. No published pack has added.
+func (p *publisher) stateRanges(
+	ctx context.Context, next *pendingPack, uncheckedAfter chain.Time, added pack.TenantRanges,
+) error {
+	if err := ctx.Err(); err != nil {
+		return err
 	}
-	for _, lag := range directory.Lagging {
+	recorder, closedTime := p.options.TimeRecorder, next.directory.ClosedTime
+	for _, lag := range next.directory.Lagging {
 		closedTime = min(closedTime, lag.ClosedTime)
 	}
-	added = recorder.ListUnstored()
-	times.Tenants, times.Writer = added, recorder.ListWriterRanges(closedTime)
-	if !recorder.FormatGate.Allows(formatgate.RecordFormat) && !c.writer.isInFormat5() {
-		return added, recorder.WriteRecords(ctx, times)
+	times := &pack.Times{Tenants: added, Writer: recorder.ListWriterRanges(closedTime), UncheckedAfter: uncheckedAfter}
+	next.addedRanges = added
+	if !recorder.FormatGate.Allows(formatgate.RecordFormat) && !p.writer.isInFormat5() {
+		return recorder.WriteRecords(ctx, times)
 	}
-	directory.Times = times.WithTenants(c.writer.getPendingRanges().Merge(added))
-	return added, nil
+	next.directory.Times = times.WithTenants(p.writer.getPendingRanges().Merge(added))
+	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -11,6 +12,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/format/pack"
+	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
 // pendingPack is a pack that is cut but not published.
@@ -18,6 +20,9 @@ type pendingPack struct {
 	kind      packKind
 	directory *pack.Pack
 	encoded   []byte
+	bodySize  int
+	// deadline is nil if a reading of the store's clock has preceded the pack.
+	deadline *packDeadline
 	// addedRanges has the uncertain ranges that were not published when it was cut.
 	addedRanges pack.TenantRanges
 	// flushCount and packRequestCount are the numbers of requests that its publication serves.
@@ -33,6 +38,8 @@ type publisher struct {
 	group   *errgroup.Group
 	// pending has room for maxInFlight packs, so sending never blocks.
 	pending chan *pendingPack
+	// deadlineRefusedAt is nil until the store has refused a pack with a deadline.
+	deadlineRefusedAt atomic.Pointer[time.Time]
 }
 
 // submitPack starts the upload of next. The store client replaces unanswered requests, within its retry budget.
@@ -42,18 +49,28 @@ func (p *publisher) submitPack(ctx context.Context, next *pendingPack) {
 	p.group.Go(func() error { return p.uploadPack(ctx, next) })
 }
 
-// uploadPack repeats the write until next is confirmed or ctx ends. Its only error is ErrFenced.
-func (p *publisher) uploadPack(ctx context.Context, next *pendingPack) error {
-	key := next.directory.Key(p.writer.id)
-	_, err := retryForever(ctx, key, func() (struct{}, error) {
-		err := p.writer.writeSlot(ctx, next.directory.ID, next.encoded, pack.StateOpen, p.options.HedgeAfter)
+// uploadUntilConfirmed repeats the write until next is confirmed, its slot is taken or ctx ends.
+func (p *publisher) uploadUntilConfirmed(ctx context.Context, next *pendingPack) error {
+	_, err := retryForever(ctx, next.directory.Key(p.writer.id), func() (struct{}, error) {
+		options := objectstore.PutOptions{HedgeAfter: p.options.HedgeAfter}
+		err := p.writer.writeSlot(ctx, next.directory.ID, next.encoded, pack.StateOpen, options)
 		if errors.Is(err, errSlotTaken) {
 			err = backoff.Permanent(err)
 		}
 		return struct{}{}, err
 	})
+	return err
+}
+
+// uploadPack returns once next is confirmed or ctx ends. Its only error is ErrFenced.
+func (p *publisher) uploadPack(ctx context.Context, next *pendingPack) error {
+	upload := p.uploadUntilConfirmed
+	if next.deadline != nil {
+		upload = p.uploadWithDeadline
+	}
+	err := upload(ctx, next)
 	if errors.Is(err, errSlotTaken) {
-		return fmt.Errorf("%w: a recovery has taken the slot %s", ErrFenced, key)
+		return fmt.Errorf("%w: a recovery has taken the slot %s", ErrFenced, next.directory.Key(p.writer.id))
 	}
 	if err == nil {
 		next.confirmed.Notify()

@@ -203,7 +203,7 @@ func (s sealer) computeEndTime(index *pack.Index, found unindexedSlots) chain.Ti
 
 func (s sealer) storeSeal(ctx context.Context, seal *pack.Pack, index *pack.Index, body []byte) error {
 	seal.ClosedTime, seal.SealedIndex = index.ClosedTime, index
-	return s.writeSlot(ctx, seal.ID, seal.Encode(body), pack.StateRecovering, defaultHedgeAfter)
+	return s.writeSlot(ctx, seal.ID, seal.Encode(body), pack.StateRecovering, objectstore.PutOptions{HedgeAfter: defaultHedgeAfter})
 }
 
 // invalidEntryPolicy is what a seal does with a log entry that does not continue its tenant's history.

@@ -77,9 +77,11 @@ func (s storage) readSlot(ctx context.Context, id pack.ID) (slot, objectstore.Ob
 // writeSlot stores encoded in slot id, or returns errSlotTaken. It replaces a
 // torn object, but only if the index is still in state afterwards: otherwise
 // that object could be a recorded seal that was damaged.
-func (s storage) writeSlot(ctx context.Context, id pack.ID, encoded []byte, state pack.State, hedgeAfter time.Duration) error {
-	hedgeAfter += time.Duration(len(encoded)) * transferTimePerByte
-	_, err := s.store.Put(ctx, id.Key(s.id), encoded, objectstore.PutOptions{IfAbsent: true, HedgeAfter: hedgeAfter})
+func (s storage) writeSlot(
+	ctx context.Context, id pack.ID, encoded []byte, state pack.State, options objectstore.PutOptions,
+) error {
+	options.IfAbsent, options.HedgeAfter = true, options.HedgeAfter+time.Duration(len(encoded))*transferTimePerByte
+	_, err := s.store.Put(ctx, id.Key(s.id), encoded, options)
 	if !errors.Is(err, objectstore.ErrPreconditionFailed) && !errors.Is(err, objectstore.ErrUnreadable) {
 		return err
 	}
@@ -103,6 +105,7 @@ func (s storage) writeSlot(ctx context.Context, id pack.ID, encoded []byte, stat
 	case index.Epoch != id.Epoch || index.State != state:
 		return errSlotTaken
 	}
-	_, err = s.store.Put(ctx, id.Key(s.id), encoded, objectstore.PutOptions{IfMatch: object.ETag, HedgeAfter: hedgeAfter})
+	options.IfAbsent, options.IfMatch = false, object.ETag
+	_, err = s.store.Put(ctx, id.Key(s.id), encoded, options)
 	return err
 }

@@ -77,6 +77,8 @@ type Options struct {
 	GCGrace time.Duration
 	// TimeRecorder, if set, supplies the uncertain commit times of each pack, and its format gate.
 	TimeRecorder *timerecord.Recorder
+	// EnforcesDeadlines, if set, reports whether the store has passed objectstore.Client.CheckDeadlines.
+	EnforcesDeadlines func() bool
 	// ForwardRanges is called for each tenant with such times. If nil, they stay in the index.
 	ForwardRanges ForwardFunc
 	// OnPublished, if set, is called after a tenant's entries are published. It must not block.

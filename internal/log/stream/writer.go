@@ -91,7 +91,8 @@ func (w *Writer) Run(ctx context.Context, log Log, options Options) error {
 		writer: w, log: log, interval: options.PackInterval, heartbeatInterval: options.HeartbeatInterval, publisher: packPublisher,
 		batcher: newBatcher(&index), bulk: newBulkUploader(w, log, group),
 		scanFinished: contextutil.NewSignal(), closure: timeClosure{closedTime: index.ClosedTime},
-		lastCutTime: time.Now().Add(-options.PackInterval), lastPackTime: time.Now(), check: clockCheck{checkedTime: index.ClosedTime},
+		lastCutTime: time.Now().Add(-options.PackInterval), lastPackTime: time.Now(),
+		check: clockCheck{last: newSettledVerdict(index.ClosedTime)},
 	}
 	packCollector := &collector{writer: w, clock: options.Clock, grace: max(options.GCGrace, minGrace), getCompactedTxid: options.CompactedTxid}
 	group.Go(func() error { return packCutter.run(ctx) })

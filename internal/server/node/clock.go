@@ -3,14 +3,19 @@ package node
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"sync"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/clock"
+	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/base/failure"
 )
 
 // maxHealthyClockError allows for the one-second resolution of the store's clock.
 const maxHealthyClockError = 2 * time.Second
+
+const deadlineProbeRetryDelay = time.Minute
 
 // probePeersAfterSteps replaces the readings of peers' clocks that a step has outdated, until ctx ends.
 func (n *node) probePeersAfterSteps(ctx context.Context) {
@@ -52,4 +57,16 @@ func (n *node) measureCommitTimeLead() time.Duration {
 		}
 	}
 	return 0
+}
+
+// probeDeadlines tests whether the upload of a pack can check the node's clock, which saves a request before each.
+func (n *node) probeDeadlines(ctx context.Context) {
+	err := n.store.CheckDeadlines(ctx)
+	for failure.CodeOf(err) == failure.Unavailable && contextutil.Sleep(ctx, deadlineProbeRetryDelay) {
+		err = n.store.CheckDeadlines(ctx)
+	}
+	if ctx.Err() == nil && !n.store.EnforcesDeadlines() {
+		slog.Info("the store does not enforce the expiry of presigned requests, so a request for its time precedes each pack",
+			"error", err)
+	}
 }

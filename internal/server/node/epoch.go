@@ -158,14 +158,15 @@ func (n *node) newBackupOptions(current *runningEpoch) backup.Options {
 
 func (n *node) newStreamOptions(backups *backup.Service, indexLost contextutil.Signal) stream.Options {
 	return stream.Options{
-		Clock:         n.clock.Now,
-		PackInterval:  n.config.PackInterval,
-		HedgeAfter:    cmp.Or(n.config.HedgeAfter, time.Hour), // Zero turns hedging off.
-		GCGrace:       max(n.config.GCGrace, time.Nanosecond),
-		TimeRecorder:  n.timeRecorder,
-		ForwardRanges: n.membership.ForwardRanges,
-		BeforeFence:   backups.RewriteLostManifests,
-		OnPublished:   backups.NotifyPublished,
+		Clock:             n.clock.Now,
+		PackInterval:      n.config.PackInterval,
+		HedgeAfter:        cmp.Or(n.config.HedgeAfter, time.Hour), // Zero turns hedging off.
+		GCGrace:           max(n.config.GCGrace, time.Nanosecond),
+		TimeRecorder:      n.timeRecorder,
+		EnforcesDeadlines: n.store.EnforcesDeadlines,
+		ForwardRanges:     n.membership.ForwardRanges,
+		BeforeFence:       backups.RewriteLostManifests,
+		OnPublished:       backups.NotifyPublished,
 		OnIndexLost: func() {
 			backups.NotifyIndexLost()
 			n.router.ReportStoreLoss()

@@ -36,6 +36,7 @@ func (n *node) runEpochs(ctx context.Context) error {
 		err := n.probeStore(ctx)
 		if err == nil {
 			close(storePassed)
+			n.probeDeadlines(ctx)
 		}
 		return err
 	})

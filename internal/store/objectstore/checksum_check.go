@@ -2,7 +2,6 @@ package objectstore
 
 import (
 	"context"
-	"crypto/rand"
 	"fmt"
 	"net/http"
 	"slices"
@@ -31,10 +30,7 @@ func (c *Client) CheckChecksums(ctx context.Context) (isValidated bool, _ error)
 
 // sendWrongChecksum reports whether target refuses an upload because of its checksum.
 func (c *Client) sendWrongChecksum(ctx context.Context, target *endpoint) (isRefused bool, _ error) {
-	key := probePrefix + rand.Text()
-	for c.selectEndpoint(c.BucketKey(key)) != target {
-		key = probePrefix + rand.Text()
-	}
+	key := c.generateProbeKey(target)
 	probe := &upload{client: c, key: key, data: []byte(key), checksum: computeCRC32C([]byte("other content"))}
 	options := callOptions{method: MethodPut, key: key, class: classWrite, stallAfter: bulkStallAfter}
 	isRefused, err := executeCall(ctx, target, options, func(ctx context.Context) (bool, error) {

@@ -83,6 +83,8 @@ type Client struct {
 	retryBudget retryBudget
 	evidence    *evidenceTable
 	controlKeys controlKeyList
+
+	enforcesDeadlines atomic.Bool
 }
 
 var _ Store = (*Client)(nil)
@@ -113,7 +115,7 @@ func Open(ctx context.Context, storeURL string, options Options) (*Client, error
 			}
 			s3Options.UsePathStyle = s3Options.BaseEndpoint != nil
 			s3Options.HTTPClient = progressClient{selectHTTPClient(httpClient, options)}
-			s3Options.Credentials = reloadable
+			s3Options.Credentials, s3Options.HTTPSignerV4 = reloadable, newDeadlineSigner()
 			// This drops addCredentialTimeout: a transfer that progresses has no deadline.
 			s3Options.APIOptions = []func(*middleware.Stack) error{refusalClassifier{reloadable, awsConfig.Region}.addToStack}
 			s3Options.Retryer = aws.NopRetryer{}

@@ -41,6 +41,7 @@ func TestConformance(t *testing.T) {
 		"nested listing":    checkNestedListing,
 		"list and delete":   checkListAndDelete,
 		"cancelled context": checkCancelledContext,
+		"deadlines":         checkDeadlines,
 		"start-up check":    checkStartUpCheck,
 	}
 	for storeName, openStore := range stores {

@@ -89,10 +89,14 @@ func isThrottled(err error) bool {
 
 // isDefiniteResult reports whether a translated error is the response of a working store.
 func isDefiniteResult(err error) bool {
-	return err == nil || errors.Is(err, ErrNotFound) || errors.Is(err, ErrPreconditionFailed) || errors.Is(err, ErrInvalidRange)
+	return err == nil || errors.Is(err, ErrNotFound) || errors.Is(err, ErrPreconditionFailed) ||
+		errors.Is(err, ErrInvalidRange) || errors.Is(err, ErrDeadlineRefused)
 }
 
 func isRetryable(err error) bool {
+	if errors.Is(err, ErrDeadlineRefused) {
+		return false
+	}
 	if isCertificateError(err) || errors.Is(err, ErrUnsupportedStore) || errors.Is(err, errShortResponses) || failure.CodeOf(err) == failure.TooLarge {
 		return false
 	}

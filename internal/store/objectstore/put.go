@@ -87,9 +87,17 @@ func (u *upload) send(ctx context.Context, expectedETag string) (string, error) 
 	}
 	options.stallAfter += time.Duration(min(len(u.data), maxSocketBufferSize)) * drainTimePerByte
 	target := u.client.selectEndpoint(u.client.BucketKey(u.key))
-	return executeCall(ctx, target, options, func(ctx context.Context) (string, error) {
+	if u.options.Deadline != nil && !u.client.EnforcesDeadlines() {
+		return "", fmt.Errorf("PUT %s: %w", u.key, ErrDeadlineRefused)
+	}
+	return executeCall(ctx, target, options, func(ctx context.Context) (_ string, err error) {
 		u.attemptCount.Add(1)
-		output, err := u.sendAttempt(ctx, target, expectedETag)
+		var output *s3.PutObjectOutput
+		if u.options.Deadline != nil {
+			output, err = u.sendPresigned(ctx, target, expectedETag, u.options.Deadline())
+		} else {
+			output, err = u.sendAttempt(ctx, target, expectedETag)
+		}
 		if err != nil || !target.confirmsUpload(output.ChecksumCRC32C, u.checksum) {
 			return "", err
 		}

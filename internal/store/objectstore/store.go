@@ -41,6 +41,9 @@ type PutOptions struct {
 	KeepTorn bool
 	// HedgeAfter, if positive, starts a second identical request after this delay, and a third after 1.5 times it.
 	HedgeAfter time.Duration
+	// Deadline, if not nil, is called for each request. The store applies it only if its own clock has not passed
+	// the result on arrival. Otherwise, and perhaps up to a second earlier, the Put fails with ErrDeadlineRefused.
+	Deadline func() time.Time
 	// PrecedesReply is set on copies of a register that are written at once, and after which no other write is awaited.
 	PrecedesReply bool
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/store/objectstore"
@@ -16,10 +17,13 @@ const outageRetryDelay = 250 * time.Millisecond
 // probeDelays are the start times of the requests of one ReadStoreClock. The later ones replace an unanswered request.
 var probeDelays = []time.Duration{0, 300 * time.Millisecond, 900 * time.Millisecond}
 
-// ReadStoreClock waits until the store has answered a request that was sent after the call, or ctx ends.
+// ReadStoreClock waits until the store has answered a request that was sent at or after startTime, or ctx ends.
 // The answer's Date header tells the Clock whether the machine was paused. key need not exist.
-func (r *Recorder) ReadStoreClock(ctx context.Context, key string) {
-	startTime, probed := time.Now(), contextutil.NewSignal()
+func (r *Recorder) ReadStoreClock(ctx context.Context, key string, startTime time.Time) {
+	if answeredAt, _ := r.WatchAnswers(); answeredAt.After(startTime) {
+		return
+	}
+	probed := contextutil.NewSignal()
 	waiting, stopWaiting := context.WithCancel(ctx)
 	defer stopWaiting()
 	for _, delay := range probeDelays {
@@ -27,7 +31,7 @@ func (r *Recorder) ReadStoreClock(ctx context.Context, key string) {
 			defer probed.Notify()
 			for ; contextutil.Sleep(waiting, delay); delay = outageRetryDelay {
 				// Another answer may end the wait first. Cancelling the request then would close its connection.
-				if _, err := r.store.Head(ctx, key); !isOutage(err) {
+				if _, err := r.store.Get(ctx, key); !isOutage(err) {
 					return
 				}
 			}
@@ -40,6 +44,12 @@ func (r *Recorder) ReadStoreClock(ctx context.Context, key string) {
 			return
 		}
 	}
+}
+
+// NewDeadline returns an objectstore.PutOptions.Deadline that the store meets only if
+// the node's time at m was not behind. It does not follow a later correction of that time.
+func (m Moment) NewDeadline() func() time.Time {
+	return func() time.Time { return m.time.Add(time.Since(m.monotonic) + clock.MaxUnnoticedPause).AsTime() }
 }
 
 func isOutage(err error) bool {

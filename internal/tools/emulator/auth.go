@@ -4,8 +4,11 @@ import (
 	"crypto/hmac"
 	"errors"
 	"net/http"
+	"net/url"
 	"regexp"
+	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -41,6 +44,8 @@ var authorizationPattern = regexp.MustCompile(
 type signatureVerifier struct {
 	credentials aws.Credentials
 	signer      *v4.Signer
+	// refusesPresigned is the effect of a bucket policy that allows only the Authorization header.
+	refusesPresigned atomic.Bool
 }
 
 func newSignatureVerifier(credentials Credentials) *signatureVerifier {
@@ -51,6 +56,9 @@ func newSignatureVerifier(credentials Credentials) *signatureVerifier {
 }
 
 func (v *signatureVerifier) verifyRequest(request *http.Request, now time.Time) error {
+	if query := request.URL.Query(); query.Has("X-Amz-Signature") {
+		return v.verifyPresignedRequest(request, query, now)
+	}
 	signedAt, err := time.Parse("20060102T150405Z", request.Header.Get("X-Amz-Date"))
 	if err == nil && now.Sub(signedAt).Abs() > maxSigningSkew {
 		return newS3Error(http.StatusForbidden, "RequestTimeTooSkewed", "the request was signed at %s, but the time is %s", signedAt, now.UTC())
@@ -74,6 +82,43 @@ func (v *signatureVerifier) verifyRequest(request *http.Request, now time.Time) 
 	}
 	return nil
 }
+
+// presigningParameters are the query parameters that sign a request.
+var presigningParameters = []string{
+	"X-Amz-Algorithm", "X-Amz-Credential", "X-Amz-Date", "X-Amz-SignedHeaders", "X-Amz-Signature", "X-Amz-Security-Token",
+}
+
+func (v *signatureVerifier) verifyPresignedRequest(request *http.Request, query url.Values, now time.Time) error {
+	signedAt, dateErr := time.Parse("20060102T150405Z", query.Get("X-Amz-Date"))
+	lifetimeSeconds, lifetimeErr := strconv.Atoi(query.Get("X-Amz-Expires"))
+	scope := strings.Split(query.Get("X-Amz-Credential"), "/")
+	switch {
+	case dateErr != nil || lifetimeErr != nil || len(scope) != 5:
+		return newS3Error(http.StatusBadRequest, "AuthorizationQueryParametersError",
+			"a presigned request needs X-Amz-Date, X-Amz-Expires and X-Amz-Credential")
+	case v.refusesPresigned.Load():
+		return newS3Error(http.StatusForbidden, "AccessDenied", "presigned requests are refused")
+	case now.After(signedAt.Add(time.Duration(lifetimeSeconds)*time.Second)) || signedAt.Sub(now) > maxSigningSkew:
+		return newS3Error(http.StatusForbidden, "AccessDenied", "the request has expired, or is not valid yet")
+	case !v.credentials.HasKeys():
+		return nil
+	}
+	unsigned, signature := copySignedFields(request, query.Get("X-Amz-SignedHeaders")), query.Get("X-Amz-Signature")
+	for _, name := range presigningParameters {
+		query.Del(name)
+	}
+	unsigned.URL.RawQuery = query.Encode()
+	signedURL, _, err := v.signer.PresignHTTP(request.Context(), v.credentials, unsigned, "UNSIGNED-PAYLOAD", "s3", scope[2],
+		signedAt, func(options *v4.SignerOptions) { options.DisableHeaderHoisting = true })
+	_, expected, _ := strings.Cut(signedURL, "X-Amz-Signature=")
+	if err != nil || !hmac.Equal([]byte(signature), []byte(expected)) {
+		return newS3Error(http.StatusForbidden, "SignatureDoesNotMatch", "the signature does not match the secret access key")
+	}
+	return nil
+}
+
+// RefusePresignedRequests makes the store refuse every later request that is signed in its query.
+func (s *service) RefusePresignedRequests() { s.verifier.refusesPresigned.Store(true) }
 
 func copySignedFields(request *http.Request, signedHeaders string) *http.Request {
 	address := *request.URL

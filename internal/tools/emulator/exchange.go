@@ -22,7 +22,7 @@ const maxKeySize = 1024
 // instead of applying the request to the object itself.
 var supportedParameters = []string{
 	"x-id", "uploads", "uploadId", "partNumber", "delete", "location", "list-type", "prefix", "delimiter",
-	"marker", "start-after", "continuation-token", "max-keys", "encoding-type", "fetch-owner",
+	"marker", "start-after", "continuation-token", "max-keys", "encoding-type", "fetch-owner", "X-Amz-Expires",
 }
 
 // s3Error is an error response.
@@ -106,7 +106,7 @@ func (x *exchange) execute() error {
 
 func (x *exchange) selectOperation() (method string, operation func() error) {
 	for name := range x.query {
-		if !slices.Contains(supportedParameters, name) {
+		if !slices.Contains(supportedParameters, name) && !slices.Contains(presigningParameters, name) {
 			return "", nil
 		}
 	}
