@@ -51,7 +51,7 @@ AWS_SECRET_ACCESS_KEY. With neither it accepts any key and listens only on loopb
 	flags.StringVar(&options.Listen, "listen", "127.0.0.1:9000", "TCP address")
 	flags.StringVar(&options.Profile, "profile", emulator.ProfileS3, "latency and limits: s3 or none")
 	flags.StringVar(&credentialsPath, "credentials-file", "", "JSON file with access_key_id and secret_access_key")
-	flags.IntVar(&options.PartitionDepth, "partition-depth", 0, "leading key elements that share S3's request limits (0: all but the last)")
+	flags.IntVar(&options.PartitionDepth, "partition-depth", 1, "leading key elements that share S3's request limits (0: all but the last)")
 	flags.IntVar(&options.ShardCount, "shard-count", 1, "number of emulators in the store URL, each of which enforces its share of the request limits")
 	flags.BoolVar(&options.Sync, "sync", false, "fsync each write, so that objects survive power loss")
 	setFlagCompletions(command, "profile", emulator.ProfileS3, emulator.ProfileNone)

@@ -29,7 +29,7 @@ import (
 
 const (
 	claimConcurrency = 256
-	// maxFailoverDuration is how long a silent node counts as being failed over. A zone of 333,000 tenants takes 5 minutes.
+	// maxFailoverDuration is how long a silent node counts as being failed over. A zone of 333,000 tenants takes 7 minutes.
 	maxFailoverDuration = 10 * time.Minute
 )
 

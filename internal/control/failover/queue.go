@@ -21,9 +21,9 @@ const (
 	// activeTimeout is how long the claims of active tenants may delay the others.
 	activeTimeout = 2 * time.Second
 	// maxIdleRate bounds the claims of one stream's idle tenants, per second, and maxClusterIdleRate those of all
-	// streams. A claim reads one prefix three times, for which S3 allows 5,500 reads a second before it splits it.
+	// streams. A claim reads "tenants/" five times, where S3 allows 5,500 reads a second until it splits the prefix.
 	maxIdleRate        = 400
-	maxClusterIdleRate = 1200
+	maxClusterIdleRate = 800
 	idleBurst          = 64
 )
 
