@@ -36,11 +36,10 @@ The recovered manifest also keeps the mirror's branches, and the collector skips
 
 ## Not built
 
-- **Packs do not announce manifest changes.** Each process lists all manifest witnesses every 2 s, which grows with the number of tenants, and makes a full pass every hour.
+[Announcements](mirror-announcements.md), [substitutes for lost segments](bugs/p40-mirrored-pieces-replace-no-lost-segment.md) and the [deletion of leftovers](mirror-repair-and-scrub.md#leftovers) came later. These limits remain:
+
 - **A large transaction delays the other tenants of its node**, since the round copies it before it swaps the index. Other streams do not wait.
 - **After an accepted loss, a tenant's commits arrive only from its next compaction.** No mirrored piece continues the manifest across the gap.
-- Mirrored pieces do not replace a segment that the source has lost ([p40](bugs/p40-mirrored-pieces-replace-no-lost-segment.md)).
-- A paused process can still create a data object or a stream index after a recovery. No manifest refers to it, and nothing deletes it.
 
 ## Measured
 

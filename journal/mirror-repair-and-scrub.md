@@ -1,0 +1,36 @@
+# Repair from the mirror, its scrub, and what a recovery leaves
+
+## Problem
+
+The [mirror](mirror-and-recovery.md) had the objects that its source had lost, and no command put them back. Nothing read a mirrored object after its upload. Its lag was visible only to Prometheus. The packs of a recovered copy stayed for ever.
+
+## Repair
+
+| Option | Result |
+|-|-|
+| Compare the two listings | Misses corruption, and brings back what the source has collected. |
+| Copy only what the manifests mark | Cheap, but an owner marks corruption only in its weekly scrub, and a marked archive hides its objects. |
+| **Read what the store's own manifests reference, and replace by checksum** | Needs no trust in the other store and no agreement with nodes. It reads every byte, so `--tenant` limits it. Chosen. |
+
+It copies no manifest. A mirrored one is cut at its compacted position and may lack revocations, so beside a running or returning owner it would reuse txids. A tenant whose manifest is lost is named, with the way to import it.
+
+## Scrub
+
+The scrub is the same check with the stores exchanged. A schedule derived only from the time would need no state, but skips the tenants whose turn falls into a downtime. A cursor object would need a fence of its own against a recovery. So the mirrored manifest has the last result, at two PUTs a tenant and week. It does not read mirrored pieces, which a compaction replaces within minutes.
+
+## The console
+
+The mirror process could write its status into the source, but then it needs write access there, and a dead process shows only as an old object. Instead a node asks the processes in `mirror_urls` when the fleet is requested.
+
+## Leftovers
+
+Recovery compacts what continues each chain, so no manifest needs a copy's packs. They may still hold transactions beyond a missing pack, which is why they were kept. Reading them in each sweep to find their tenants would cost 21,600 GETs for each stream and hour of packs. Recovery has read them already, so it writes one record for each stream with those tenants. A node deletes the packs once each tenant's horizon has passed the recovery. A first version trusted the record alone; in an incomplete copy it can name a stream that the new cluster uses, so the index must also be the one that a recovery writes.
+
+## What the simulation found
+
+A third of the seeds now run mirror processes, with drills. About 500 such seeds gave two failures of the product, both of the rule that a healed mirror reaches its source's last txid:
+
+- **A repaired pack was never copied.** The mirror skipped a lost piece and copied the tenant's later ones. When the source wrote the pack again, the tenant seemed to have passed it. The lag stayed low meanwhile. The index now lists skipped pieces, which are retried and count as lag.
+- **Unnoticed damage to old history kept a tenant out of the mirror.** Its first copy failed until the owner's scrub marked the object. A first copy now omits what the latest point does not need, and its own scrub and alert take over.
+
+A first version of the check also restored the tenants of refused imports, which no client has seen, and failed for that.
