@@ -27,7 +27,12 @@ func (f secondStoreFlag) getCredentialVariables() (keyID, secret string) {
 
 func (f secondStoreFlag) getCredentialsHelp() string {
 	keyID, secret := f.getCredentialVariables()
-	return fmt.Sprintf("The credentials of --%s are %s and %s,\nand by default those of --store.", f.name, keyID, secret)
+	return fmt.Sprintf(
+		"The credentials of --%s are %s and %s,\nand by default those of --store.",
+		f.name,
+		keyID,
+		secret,
+	)
 }
 
 func (f secondStoreFlag) addFlags(command *cobra.Command) {

@@ -94,11 +94,21 @@ func printRepairReport(command *cobra.Command, report mirror.RepairReport) error
 func findRepairFailure(report mirror.RepairReport) error {
 	for _, tenant := range report.Tenants {
 		if tenant.Error != "" {
-			return failure.Errorf(failure.Unavailable, "tenant %q (%s) was not checked: %s", tenant.Name, tenant.ID, tenant.Error)
+			return failure.Errorf(
+				failure.Unavailable,
+				"tenant %q (%s) was not checked: %s",
+				tenant.Name,
+				tenant.ID,
+				tenant.Error,
+			)
 		}
 	}
 	if _, count := report.CountObjects(); count > 0 {
-		return failure.Errorf(failure.ObjectMissing, "neither store has an intact copy of %s", formatCount(count, "object"))
+		return failure.Errorf(
+			failure.ObjectMissing,
+			"neither store has an intact copy of %s",
+			formatCount(count, "object"),
+		)
 	}
 	return nil
 }

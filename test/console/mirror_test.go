@@ -8,7 +8,11 @@ import (
 
 func TestFleetPageShowsTheLargestLagAndTheProblemsOfTheMirrorShards(t *testing.T) {
 	openFleet := func(mirrors ...adminapi.FleetMirror) *browser {
-		return openStubConsole(t, newStubResponse(adminapi.Fleet{Nodes: buildLargeFleet().Nodes[:1], Mirrors: mirrors}), "")
+		return openStubConsole(
+			t,
+			newStubResponse(adminapi.Fleet{Nodes: buildLargeFleet().Nodes[:1], Mirrors: mirrors}),
+			"",
+		)
 	}
 	openFleet().waitForText("main", "Mirror: none")
 	openFleet(
@@ -19,7 +23,9 @@ func TestFleetPageShowsTheLargestLagAndTheProblemsOfTheMirrorShards(t *testing.T
 		adminapi.FleetMirror{Status: &adminapi.MirrorStatus{FailedCount: 2}},
 		adminapi.FleetMirror{URL: "http://mirror-2:9400", Error: "connection refused"},
 	)
-	for _, text := range []string{"Mirror: lag unknown", "http://mirror-2:9400 did not answer", "2 tenants could not be mirrored"} {
+	for _, text := range []string{
+		"Mirror: lag unknown", "http://mirror-2:9400 did not answer", "2 tenants could not be mirrored",
+	} {
 		b.waitForText("main", text)
 	}
 }

@@ -35,7 +35,12 @@ type observedStore struct {
 	onPut func(ctx context.Context, key string) error
 }
 
-func (s observedStore) Put(ctx context.Context, key string, data []byte, options objectstore.PutOptions) (string, error) {
+func (s observedStore) Put(
+	ctx context.Context,
+	key string,
+	data []byte,
+	options objectstore.PutOptions,
+) (string, error) {
 	if err := s.onPut(ctx, key); err != nil {
 		return "", err
 	}

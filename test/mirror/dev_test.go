@@ -30,7 +30,11 @@ func (s *shell) newCommand(line string) *exec.Cmd {
 	command := exec.CommandContext(s.t.Context(), "sh", "-c", "exec "+line)
 	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
 	command.Dir, command.Env = s.directory, slices.Concat(os.Environ(), []string{
-		"PATH=" + filepath.Dir(clustertest.BuildBinary(s.t)), "AWS_EC2_METADATA_DISABLED=true", "BILBERRY_TOKEN_KEYS=" + tokenKey,
+		"PATH=" + filepath.Dir(
+			clustertest.BuildBinary(s.t),
+		),
+		"AWS_EC2_METADATA_DISABLED=true",
+		"BILBERRY_TOKEN_KEYS=" + tokenKey,
 	}, s.variables)
 	return command
 }
@@ -80,7 +84,11 @@ func TestDevelopmentClusterWithAMirrorRunsTheDocumentedRepairAndMove(t *testing.
 	require.NotEmpty(t, fleet.Mirrors[0].Error)
 
 	require.NoError(t, f.openSource().Delete(t.Context(), readImage(t, f.openTarget()).listDataKeys()[0]))
-	assert.Contains(t, terminal.runLine(listDocumentedCommands(t, "mirror.md", "Repair the original")[0]), "1 copied back")
+	assert.Contains(
+		t,
+		terminal.runLine(listDocumentedCommands(t, "mirror.md", "Repair the original")[0]),
+		"1 copied back",
+	)
 
 	commands := listDocumentedCommands(t, "move.md", "Steps")
 	for _, line := range commands[:len(commands)-1] {

@@ -92,8 +92,13 @@ func BenchmarkFollowing(b *testing.B) {
 	var writers sync.WaitGroup
 	for index, log := range logs {
 		writers.Go(func() {
-			for delay := commitInterval * time.Duration(index) / time.Duration(len(logs)); contextutil.Sleep(ctx, delay); {
-				if _, err := f.admin.ExecuteSQL(b.Context(), fmt.Sprintf("tenant-%d", index), insertStatement); err != nil {
+			delay := commitInterval * time.Duration(index) / time.Duration(len(logs))
+			for contextutil.Sleep(ctx, delay) {
+				if _, err := f.admin.ExecuteSQL(
+					b.Context(),
+					fmt.Sprintf("tenant-%d", index),
+					insertStatement,
+				); err != nil {
 					b.Error(err)
 					return
 				}
@@ -106,13 +111,16 @@ func BenchmarkFollowing(b *testing.B) {
 	var mutex sync.Mutex
 	var worstLoss time.Duration
 	for contextutil.Sleep(ctx, 700*time.Millisecond) {
-		require.NoError(b, parallel.ForEach(b.Context(), logs, len(logs), func(ctx context.Context, log *commitLog) error {
-			loss, err := log.measureLoss(ctx, observer)
-			mutex.Lock()
-			defer mutex.Unlock()
-			worstLoss = max(worstLoss, loss)
-			return err
-		}))
+		require.NoError(
+			b,
+			parallel.ForEach(b.Context(), logs, len(logs), func(ctx context.Context, log *commitLog) error {
+				loss, err := log.measureLoss(ctx, observer)
+				mutex.Lock()
+				defer mutex.Unlock()
+				worstLoss = max(worstLoss, loss)
+				return err
+			}),
+		)
 	}
 	writers.Wait()
 	stopMirror()

@@ -99,7 +99,11 @@ func TestRepairThatIsKilledAtAnyWriteRestoresTheSameBytesWhenRepeated(t *testing
 	runAtEachWrite(t, func(t *testing.T, writeNumber int64) bool {
 		store := original.load(t)
 		damageObjects(t, store, mirrored.listDataKeys())
-		killed := &interruptedStore{Store: store, firstNumber: writeNumber, interrupt: func() error { return errKilled }}
+		killed := &interruptedStore{
+			Store:       store,
+			firstNumber: writeNumber,
+			interrupt:   func() error { return errKilled },
+		}
 		_, _ = mirror.Repair{Store: killed, From: mirrored.load(t)}.Run(t.Context())
 		_, err := mirror.Repair{Store: store, From: mirrored.load(t)}.Run(t.Context())
 		require.NoError(t, err)
@@ -145,7 +149,11 @@ func TestRepairRefusesAForeignMirrorAndARetiredBucket(t *testing.T) {
 		edit(&stored.Record)
 		f.requireSuccess(clusterrecord.Swap(ctx, store, stored, stored.Record))
 	}
-	editRecord(t.Context(), f.openSource(), func(record *clusterrecord.Record) { record.State = clusterrecord.StateRetired })
+	editRecord(
+		t.Context(),
+		f.openSource(),
+		func(record *clusterrecord.Record) { record.State = clusterrecord.StateRetired },
+	)
 	_, err = f.tryRepair()
 	require.ErrorContains(t, err, "the state of --store is retired")
 	editRecord(t.Context(), f.openTarget(), func(record *clusterrecord.Record) { record.ClusterID = "other" })

@@ -17,7 +17,11 @@ import (
 )
 
 // startFollower runs a mirror process in the test's process, until stop is called or the test ends.
-func startFollower(t testing.TB, source, target objectstore.Store, options mirror.Options) (_ *mirror.Mirror, stop func()) {
+func startFollower(
+	t testing.TB,
+	source, target objectstore.Store,
+	options mirror.Options,
+) (_ *mirror.Mirror, stop func()) {
 	running, err := mirror.New(t.Context(), source, target, options)
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())

@@ -116,7 +116,8 @@ func (s *streamSync) noteAnnouncements(announcements pack.Announcements) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for id, announcement := range announcements {
-		if status := s.statuses[id]; status == nil || status.revision != announcement.Revision || s.outdated[id] != nil {
+		if status := s.statuses[id]; status == nil || status.revision != announcement.Revision ||
+			s.outdated[id] != nil {
 			s.noteChange(id, time.Now())
 			s.urgent[id] = s.urgent[id] || announcement.IsUrgent
 		}

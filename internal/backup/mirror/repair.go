@@ -43,7 +43,7 @@ type TenantRepair struct {
 	ID      chain.TenantID `json:"id"`
 	Name    string         `json:"name"`
 	Objects []ObjectRepair `json:"objects,omitempty"`
-	// NeedsVerification is set if the manifest marks an object as damaged that is back. The owner's next scrub notices that.
+	// NeedsVerification is set if the manifest still marks an object that is back. The owner's next scrub notices that.
 	NeedsVerification bool `json:"needs_verification"`
 	// Error is why the tenant was not checked completely.
 	Error string `json:"error,omitempty"`
@@ -163,7 +163,10 @@ func (r Repair) repairTenant(ctx context.Context, checker *objectChecker, result
 	isUnrepaired := map[string]bool{}
 	for _, object := range found {
 		isUnrepaired[object.Key] = !object.isReplaced
-		result.Objects = append(result.Objects, ObjectRepair{r.Store.BucketKey(object.Key), object.code, object.isReplaced})
+		result.Objects = append(
+			result.Objects,
+			ObjectRepair{r.Store.BucketKey(object.Key), object.code, object.isReplaced},
+		)
 	}
 	for _, mark := range m.Damaged {
 		if mark.Kind == manifest.KindPack {

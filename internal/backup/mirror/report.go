@@ -109,7 +109,10 @@ func (m *Mirror) GetStatus() adminapi.MirrorStatus {
 	for id, status := range m.statuses {
 		if status.scrub != nil && m.options.Shard.hasTenant(id) {
 			result.DamagedObjectCount += status.scrub.DamagedObjectCount
-			result.ScrubDelaySeconds = max(result.ScrubDelaySeconds, time.Since(m.findScrubDueTime(id, *status.scrub)).Seconds())
+			result.ScrubDelaySeconds = max(
+				result.ScrubDelaySeconds,
+				time.Since(m.findScrubDueTime(id, *status.scrub)).Seconds(),
+			)
 		}
 	}
 	return result

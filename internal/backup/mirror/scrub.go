@@ -37,12 +37,17 @@ func (m *Mirror) findScrubDueTime(id chain.TenantID, last manifest.MirrorScrub) 
 // followScrubs runs until ctx ends. The mirrored manifests hold the schedule, so a restart skips and repeats no tenant.
 func (m *Mirror) followScrubs(ctx context.Context) {
 	for contextutil.Sleep(ctx, min(m.options.ScrubInterval/rescrubDivisor, maxScrubPollInterval)) {
-		_ = parallel.ForEach(ctx, m.listDueScrubs(), scrubConcurrency, func(ctx context.Context, id chain.TenantID) error {
-			if err := m.scrubTenant(ctx, id); err != nil && ctx.Err() == nil {
-				slog.Warn("the mirror cannot scrub a tenant, and tries again", "tenant_id", id, "error", err)
-			}
-			return nil
-		})
+		_ = parallel.ForEach(
+			ctx,
+			m.listDueScrubs(),
+			scrubConcurrency,
+			func(ctx context.Context, id chain.TenantID) error {
+				if err := m.scrubTenant(ctx, id); err != nil && ctx.Err() == nil {
+					slog.Warn("the mirror cannot scrub a tenant, and tries again", "tenant_id", id, "error", err)
+				}
+				return nil
+			},
+		)
 	}
 }
 
@@ -85,7 +90,14 @@ func (m *Mirror) scrubTenant(ctx context.Context, id chain.TenantID) error {
 // reportDamage does not count what the source had lost before it was copied, since its own alerts cover that.
 func (m *Mirror) reportDamage(scrubbed *manifest.Manifest, found []damagedObject) (unrepairedCount int) {
 	for _, object := range found {
-		logger := slog.With("tenant", scrubbed.Name, "tenant_id", scrubbed.Tenant, "key", m.target.BucketKey(object.Key))
+		logger := slog.With(
+			"tenant",
+			scrubbed.Name,
+			"tenant_id",
+			scrubbed.Tenant,
+			"key",
+			m.target.BucketKey(object.Key),
+		)
 		if object.isReplaced {
 			m.repairedCount.Add(1)
 			logger.Warn("the scrub has replaced a damaged object of the mirror", "code", object.code)

@@ -112,7 +112,11 @@ func (s *tenantSync) substituteInGenerations(
 
 // findSubstitutes returns segments of the target that end at the position of ref. It
 // returns nil if ref is not lost, or if the target lacks one of its transactions.
-func (s *tenantSync) findSubstitutes(ctx context.Context, ref segment.Ref, lost keySet) (substitutes []segment.Ref, _ error) {
+func (s *tenantSync) findSubstitutes(
+	ctx context.Context,
+	ref segment.Ref,
+	lost keySet,
+) (substitutes []segment.Ref, _ error) {
 	if !lost.hasObjectOf(ref) {
 		return nil, nil
 	}
@@ -134,7 +138,11 @@ func (s *tenantSync) findSubstitutes(ctx context.Context, ref segment.Ref, lost 
 			return nil, err
 		}
 		reader, after := restore.NewPieceReader(s.target, s.id, compacted, tail.Pieces), last.Txid
-		if last, err = reader.FindLastReadable(ctx, chain.Position{Txid: min(ref.Last.Txid, tail.Head.Txid)}); err != nil || last != ref.Last {
+		if last, err = reader.FindLastReadable(
+			ctx,
+			chain.Position{Txid: min(ref.Last.Txid, tail.Head.Txid)},
+		); err != nil ||
+			last != ref.Last {
 			return nil, err
 		}
 		writer := compaction.Writer{Store: s.target, Tenant: s.id}

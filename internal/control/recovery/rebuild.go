@@ -26,7 +26,11 @@ import (
 // The listing only finds candidates. The manifest has the archive's base, a snapshot must restore to that checksum,
 // and each layer must continue by checksum. An abandoned upload is as good as a committed one: a layer has only durable
 // transactions, whose txids get no second meaning. That does not hold for the objects of a mirror's branches.
-func (p *chainPlan) rebuildArchive(ctx context.Context, index int, later []manifest.Generation) ([]manifest.Generation, error) {
+func (p *chainPlan) rebuildArchive(
+	ctx context.Context,
+	index int,
+	later []manifest.Generation,
+) ([]manifest.Generation, error) {
 	m, archive := p.manifest, p.manifest.Archives[index]
 	if m.Mirror != nil || len(m.Branches) > 0 {
 		return nil, nil
@@ -83,10 +87,14 @@ func (p *chainPlan) findSnapshot(ctx context.Context, rebuilt *manifest.Generati
 		described, ok, err := snapshot.Describe(ctx, p.store, directories[id], rebuilt.Base.PageCount, m.PageSize)
 		if ok {
 			candidate := &manifest.Manifest{
-				Tenant: m.Tenant, PageSize: m.PageSize, Compacted: rebuilt.Base, Owner: manifest.Ownership{Start: rebuilt.Base},
+				Tenant:      m.Tenant,
+				PageSize:    m.PageSize,
+				Compacted:   rebuilt.Base,
+				Owner:       manifest.Ownership{Start: rebuilt.Base},
 				Generations: []manifest.Generation{{ID: id, Base: rebuilt.Base, Snapshot: &described}},
 			}
-			_, err = restore.NewFixedReader(p.store, candidate, nil).Verify(ctx, chain.AtTxid(rebuilt.Base.Txid), restore.Options{})
+			_, err = restore.NewFixedReader(p.store, candidate, nil).
+				Verify(ctx, chain.AtTxid(rebuilt.Base.Txid), restore.Options{})
 		}
 		if ok && err == nil {
 			rebuilt.ID, rebuilt.Snapshot = id, &described

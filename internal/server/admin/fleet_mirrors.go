@@ -18,7 +18,13 @@ func (h *Handler) fetchMirrors(ctx context.Context) []adminapi.FleetMirror {
 	for index, url := range h.gateway.Config.MirrorURLs {
 		calls.Go(func() {
 			process := client.New(url, "", client.Options{})
-			status, err := client.Call[adminapi.MirrorStatus](ctx, process, http.MethodGet, adminapi.MirrorStatusPath, nil)
+			status, err := client.Call[adminapi.MirrorStatus](
+				ctx,
+				process,
+				http.MethodGet,
+				adminapi.MirrorStatusPath,
+				nil,
+			)
 			if mirrors[index].URL = url; err != nil {
 				mirrors[index].Error = err.Error()
 			} else {

@@ -27,7 +27,8 @@ func NewMirrorHandler(getStatus func() adminapi.MirrorStatus) http.Handler {
 
 func collectMirrorMetrics(status adminapi.MirrorStatus, output chan<- prometheus.Metric) {
 	addMetric := func(kind prometheus.ValueType, name, help string, value float64, labels prometheus.Labels) {
-		output <- prometheus.MustNewConstMetric(prometheus.NewDesc("bilberry_mirror_"+name, help, nil, labels), kind, value)
+		description := prometheus.NewDesc("bilberry_mirror_"+name, help, nil, labels)
+		output <- prometheus.MustNewConstMetric(description, kind, value)
 	}
 	const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
 	addMetric(gauge, "lag_seconds", "Age of the oldest published commit or manifest change that the mirror may lack.",

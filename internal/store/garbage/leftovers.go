@@ -72,7 +72,8 @@ func deleteLeftovers(ctx context.Context, store objectstore.Store, leftovers cat
 	return deletion.Delete(ctx, store, proof.New(layout.DeleteLeftover, leftovers.GetKey()))
 }
 
-// checkReplaced requires the index that only a recovery writes. In an incomplete copy, a record can name a stream in use.
+// checkReplaced requires the index that only a recovery writes.
+// In an incomplete copy, a record can name a stream in use.
 func checkReplaced(ctx context.Context, store objectstore.Store, id chain.StreamID) error {
 	stored, err := register.Read(ctx, store, pack.IndexKey(id))
 	if err != nil {

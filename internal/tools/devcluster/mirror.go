@@ -59,7 +59,13 @@ func (c *Cluster) prepareMirror(options Options, saved *definition) (err error) 
 	if saved.MirrorPorts == nil {
 		return nil
 	}
-	c.MirrorStore, err = saved.prepareEmulator(options, "mirror-store", saved.MirrorPorts[mirrorStorePortIndex], 1, saved.MirrorCredentials)
+	c.MirrorStore, err = saved.prepareEmulator(
+		options,
+		"mirror-store",
+		saved.MirrorPorts[mirrorStorePortIndex],
+		1,
+		saved.MirrorCredentials,
+	)
 	if err != nil || !saved.hasMirrorProcess() {
 		return err
 	}

@@ -64,19 +64,28 @@ func (m *mirrorRun) findHead(store objectstore.Store, id chain.TenantID) (chain.
 	return head.Txid, err == nil
 }
 
-func (m *mirrorRun) restoreMirrored(store objectstore.Store, status *adminapi.TenantStatus, point chain.Point) *history.Call {
+func (m *mirrorRun) restoreMirrored(
+	store objectstore.Store,
+	status *adminapi.TenantStatus,
+	point chain.Point,
+) *history.Call {
 	call := &history.Call{Kind: history.RestoreMirrored, Name: status.Name, Tenant: status.ID, Point: point}
 	return m.runRestore(call, func(objectstore.Store) (*restore.Reader, error) {
 		return restore.Open(m.lifetime, store, status.ID)
 	})
 }
 
-// checkRecovery recovers store, which has the content of before. Each tenant must continue from its last mirrored state.
+// checkRecovery recovers store, which has the content of before.
+// Each tenant must continue from its last mirrored state.
 func (m *mirrorRun) checkRecovery(store, before objectstore.Store) {
 	heads, statuses := map[chain.TenantID]chain.Txid{}, map[chain.TenantID]*adminapi.TenantStatus{}
 	for _, last := range m.recorder.listStatuses() {
 		statuses[last.Status.ID] = last.Status
-		if txid, isMirrored := m.findHead(before, last.Status.ID); isMirrored && m.verifyTxid(before, last.Status.ID, txid) == nil {
+		if txid, isMirrored := m.findHead(
+			before,
+			last.Status.ID,
+		); isMirrored &&
+			m.verifyTxid(before, last.Status.ID, txid) == nil {
 			heads[last.Status.ID] = txid
 		}
 	}
@@ -87,8 +96,14 @@ func (m *mirrorRun) checkRecovery(store, before objectstore.Store) {
 	}
 	m.recorder.addCount("mirror.recovered")
 	for _, tenant := range report.Tenants {
-		if head, isRestorable := heads[tenant.ID]; isRestorable && (tenant.LastTxid != head || tenant.ContinuedTxid == 0) {
-			m.recorder.reportViolation("recovery_failed", "the mirror restored txid %d, but the report has %+v", head, tenant)
+		if head, isRestorable := heads[tenant.ID]; isRestorable &&
+			(tenant.LastTxid != head || tenant.ContinuedTxid == 0) {
+			m.recorder.reportViolation(
+				"recovery_failed",
+				"the mirror restored txid %d, but the report has %+v",
+				head,
+				tenant,
+			)
 		}
 		if tenant.ContinuedTxid == 0 {
 			continue
@@ -137,7 +152,11 @@ func (m *mirrorRun) finishRun(isStopped bool) {
 	final := m.cloneTarget()
 	for _, key := range recovered.Keys() {
 		expected, _ := recovered.Get(m.lifetime, key)
-		if object, _ := final.Get(m.lifetime, key); !layout.MirrorData.Matches(key) && !bytes.Equal(object.Data, expected.Data) {
+		if object, _ := final.Get(
+			m.lifetime,
+			key,
+		); !layout.MirrorData.Matches(key) &&
+			!bytes.Equal(object.Data, expected.Data) {
 			m.recorder.reportViolation("mirror_not_fenced", "%s has changed after the recovery", key)
 		}
 	}
