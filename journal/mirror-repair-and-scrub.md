@@ -28,7 +28,7 @@ Recovery compacts what continues each chain, so no manifest needs a copy's packs
 
 ## What the simulation found
 
-A third of the seeds now run mirror processes, with drills. About 500 such seeds gave two failures of the product, both of the rule that a healed mirror reaches its source's last txid:
+A third of the seeds now run mirror processes, with drills. 300 such seeds gave two failures of the product, both of the rule that a healed mirror reaches its source's last txid:
 
 - **A repaired pack was never copied.** The mirror skipped a lost piece and copied the tenant's later ones. When the source wrote the pack again, the tenant seemed to have passed it. The lag stayed low meanwhile. The index now lists skipped pieces, which are retried and count as lag.
 - **Unnoticed damage to old history kept a tenant out of the mirror.** Its first copy failed until the owner's scrub marked the object. A first copy now omits what the latest point does not need, and its own scrub and alert take over.

@@ -56,7 +56,11 @@ func (f storedFixture) openArchive(t *testing.T, name string) *zip.ReadCloser {
 }
 
 func (f storedFixture) uploadObjects(t *testing.T, store objectstore.Store) {
-	archive := f.openArchive(t, storeArchiveName)
+	f.uploadArchive(t, storeArchiveName, store)
+}
+
+func (f storedFixture) uploadArchive(t *testing.T, name string, store objectstore.Store) {
+	archive := f.openArchive(t, name)
 	for _, file := range archive.File {
 		content, err := fs.ReadFile(archive, file.Name)
 		require.NoError(t, err)

@@ -35,7 +35,7 @@ var requiredFeatures = []string{
 	"segment", "snapshot", "archive", "pack", "manifest", "stream_index", "name_index", "node_index",
 	"seal with a tail", "bulk segment", "level 1", "level 2", "level 3", "layer", "fork", "restore", "deleted tenant",
 	"revoked token", "shared fork", "pin", "manifest_witness", "time_record", "uncertain times",
-	"cluster_record", "cluster_anchor", "pack with times", "index with times",
+	"cluster_record", "cluster_anchor", "pack with times", "index with times", "pack with announcements",
 }
 
 type generator struct {
@@ -204,6 +204,7 @@ func listFeatures(report inspect.Report) []string {
 		addIf(content.Times != nil, "index with times")
 	case *pack.Pack:
 		addIf(content.Times != nil, "pack with times")
+		addIf(len(content.Announcements) > 0, "pack with announcements")
 		addIf(content.SealedIndex != nil && len(content.Events) > 0, "seal with a tail")
 		for _, event := range content.Events {
 			addIf(event.Segment != nil, "bulk segment")
@@ -259,6 +260,7 @@ func (g *generator) saveFixture(directory string) {
 	for _, node := range g.Nodes {
 		files[node.ID+".zip"] = g.buildArchive(func(archive *zip.Writer) error { return archive.AddFS(os.DirFS(node.DataDir)) })
 	}
+	g.addMirrorArchives(files)
 	require.NoError(g.t, os.MkdirAll(directory, 0o755))
 	for name, content := range files {
 		require.NoError(g.t, os.WriteFile(filepath.Join(directory, name), content, 0o644))
