@@ -215,6 +215,7 @@ func (c *creation) commitCreation(ctx context.Context) error {
 		return action.MarkOutcomeUnknown(err)
 	}
 	c.tenant.backup.Store(tenantBackup)
+	c.tenant.host.registry.changes.recordChange(c.tenant.id)
 	return action.MarkPartialEffect(c.executor.local.RemoveCreationMarker())
 }
 
@@ -264,6 +265,7 @@ func (c *creation) bindName(ctx context.Context, store objectstore.Store, name s
 func (c *creation) recordName(ctx context.Context) error {
 	if c.answersEarly {
 		c.tenant.startCompletion(*c.request.PendingName, c.sourceOwner)
+		c.tenant.host.SaveVersions()
 		// Until the holder is stored, these entries keep the name taken if its binding is lost.
 		c.tenant.host.Membership.Directory.WaitUntilRegistered(ctx, c.tenant.id)
 		return nil
