@@ -330,3 +330,38 @@ func TestExpiryKeepsTheTargetForAsLongAsAPointNeedsIt(t *testing.T) {
 		require.NoError(f.t, f.restoreForkTxid(fork, fork.Receipt.Txid))
 	})
 }
+
+func TestSwitchCanBeUndoneIfOneDamagedSnapshotHasItsTargetAndTheStateThatItReplaces(t *testing.T) {
+	settings := newSwitchSettings()
+	settings.StandbySizeBytes = 1 << 20
+	for _, isOwnerLost := range []bool{false, true} {
+		t.Run(fmt.Sprint(isOwnerLost), func(t *testing.T) {
+			runWithSettings(t, settings, func(f *fixture) {
+				f.createTenant(1)
+				f.commit("CREATE TABLE bulk AS SELECT randomblob(3000) AS content FROM generate_series(1, 400)")
+				f.requireSuccess(f.admin.SnapshotTenant(f.ctx, name))
+				f.insertRows(1)
+				f.commit("UPDATE bulk SET content = CAST(substr(content, 1, 2990) || randomblob(10) AS BLOB)")
+				standby := f.waitForStandby(nil)
+				f.useOtherNode(f.owner, standby)
+				f.takeDown(standby)() // Its cache has the snapshot.
+				f.damageTarget()
+				restored := f.switchToTarget()
+				require.Error(f.t, f.checkTxids(restored.UndoTxid))
+				if isOwnerLost {
+					f.takeDown(f.owner)
+					f.owner.Disk.Erase()
+				}
+				f.waitUntil(func() error {
+					_, err := f.admin.RestoreTenant(f.ctx, name, chain.AtTxid(restored.UndoTxid))
+					return err
+				})
+				f.requireLiveState(restored.UndoTxid)
+				f.insertRows(1)
+				require.NoError(f.t, f.checkTxids(f.waitForStatus().CommitTxid))
+				f.waitUntil(func() error { return f.checkTxids(restored.UndoTxid) })
+				require.Error(f.t, f.checkTxids(restored.CommitTxid), "the damage did not reach the target")
+			})
+		})
+	}
+}

@@ -1,8 +1,11 @@
 package tenant
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
+	"math"
+	"slices"
 
 	"bilberry.dev/bilberry/internal/backup/compaction"
 	"bilberry.dev/bilberry/internal/base/chain"
@@ -111,7 +114,14 @@ func (t *Tenant) repairWithCopy(ctx context.Context, offer offerRequest) error {
 		return err
 	}
 	t.getBackup().RequestVerification()
-	if _, err := t.verifyBackup(ctx); err != nil {
+	if _, err := t.verifyBackup(ctx); failure.IsDamage(err) {
+		// If a switch has a damaged target, the state that it replaced is the only one to go back to.
+		replacedTxids := slices.DeleteFunc(slices.Clone(offer.Txids), func(txid chain.Txid) bool {
+			_, isReplaced := t.getBackup().Manifest().FindRewind(txid, math.MaxUint64)
+			return !isReplaced
+		})
+		return cmp.Or(ignoreDamage(t.getBackup().RecoverLostPoints(ctx, replacedTxids, openSource)), err)
+	} else if err != nil {
 		return err
 	}
 	if err := ignoreDamage(t.getBackup().RecoverUndoPoints(ctx, openSource)); err != nil {
