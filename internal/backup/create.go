@@ -65,7 +65,7 @@ func (s *Service) Create(ctx context.Context, request CreateRequest, source Sour
 	if err != nil {
 		return nil, err
 	}
-	return s.Adopt(current, source), nil
+	return s.startTenant(current, source), nil
 }
 
 func (s *Service) commitFirstManifest(

@@ -33,6 +33,12 @@ type Tenant struct {
 
 // Adopt takes over a tenant whose healed manifest names this node's stream. It does no I/O.
 func (s *Service) Adopt(current *catalog.Verified, source Source) *Tenant {
+	t := s.startTenant(current, source)
+	t.planner.Request(jobCopyTimeRecord) // A recovery or a former owner may have added ranges.
+	return t
+}
+
+func (s *Service) startTenant(current *catalog.Verified, source Source) *Tenant {
 	m := current.Manifest
 	t := &Tenant{
 		service: s, source: source, tasks: task.NewGroup(context.Background()),
@@ -52,7 +58,6 @@ func (s *Service) Adopt(current *catalog.Verified, source Source) *Tenant {
 		t.withdrawProtection()
 	}
 	t.RetryRepair()
-	t.planner.Request(jobCopyTimeRecord) // A recovery or a former owner may have added ranges.
 	return t
 }
 

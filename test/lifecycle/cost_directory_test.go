@@ -115,7 +115,7 @@ func (f *fixture) requireLevelCosts(prefix string, entries []*cluster.Machine) {
 	getName := func(index int) string { return fmt.Sprint(prefix, index) }
 	getEntry := func(index int) *client.Client { return f.connect(entries[index%len(entries)]) }
 	// Three probes place the tenant, two lookups check its name, and three calls register it.
-	f.requireMeanCost("creation", 10, 16, 4, func(index int) error {
+	f.requireMeanCost("creation", 10, 12, 4, func(index int) error {
 		_, err := getEntry(index).CreateTenant(f.ctx, getName(index), adminapi.CreateRequest{})
 		return err
 	})
