@@ -76,7 +76,7 @@ Reviews and runs: [Review of the log, the stream and the accepted loss](review-l
 - [Store errors, start-up checks and versioned buckets](store-errors-and-versioning.md)
 - [Binding peers and disks to one store location](store-location.md)
 - [The cluster record](cluster-record.md), with [assumptions A1 and A4](assumptions-a1-a4.md)
-- [The mirror, and recovery from a mirror or a copy](mirror-and-recovery.md), and [mirrored packs](mirrored-packs.md)
+- [The mirror, and recovery from a mirror or a copy](mirror-and-recovery.md), [mirrored packs](mirrored-packs.md), [announcements](mirror-announcements.md), and [repair and scrub](mirror-repair-and-scrub.md)
 - [When a cluster starts to write format 2](format-gate.md)
 - [An upgrade floor at format 4](upgrade-floor.md), [assumption A5](assumption-a5.md), and [a trial of upgrades and all fault scripts](upgrade-trial.md)
 - [One verified manifest read](verified-manifest-read.md)

@@ -56,6 +56,8 @@ A first version recorded former holders beside the bindings, and lost one when t
 | From its start until the nodes are ready | 17.8 | 20.1 | 21.4 |
 | Until every tenant has acknowledged a write | 35.6 | 38.4 | 39.5 |
 
+Three later runs, on 8 cores of a busier machine, had every tenant written after 91.5, 38.2 and 44.3 s. In the first, the nodes were ready after 20.7 s as in the others, while the machine's load average was 290; its cause was not found. From MinIO to SeaweedFS it took 36.2 s, once.
+
 The disaster test also passed once from MinIO to SeaweedFS, and the live copy once with e1eab94 as the original. Nine planted bugs, one for each guard that has a test of its own, all failed their tests.
 
 The design added about 3,400 lines without tests. It removed only the key table of `inspect` and `RepairCopiedName`; [the cluster record](cluster-record.md) has the deletion that it allows.
