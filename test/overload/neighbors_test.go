@@ -25,6 +25,7 @@ const (
 
 	warmUpDuration = 3 * time.Second
 	loadDuration   = 30 * time.Second
+	edgeDuration   = 2 * time.Second
 	requestTimeout = 45 * time.Second
 	healthTimeout  = 2 * time.Second
 
@@ -140,6 +141,8 @@ func (f *fixture) checkQuietService(histories []measure.History, duration time.D
 		latencies.GetMilliseconds(50), latencies.GetMilliseconds(100),
 		measure.CollectLatencies(histories, workload.ClassSteady, -warmUpDuration, 0).GetMilliseconds(99),
 		summary.SchedulingDelays.GetMilliseconds(99))
+	f.logFigure("neighbor latency in ms without the start and end of the overload: p99 %.1f",
+		measure.CollectLatencies(histories, workload.ClassSteady, edgeDuration, duration-edgeDuration).GetMilliseconds(99))
 	f.checkBelow("neighbor commit p99 in ms", latencies.GetMilliseconds(99), maxNeighborLatencyMilliseconds)
 	f.checkBelow("neighbor lag in s", float64(summary.ComputeHeadlineLag()), maxNeighborLagSeconds)
 }
