@@ -2,6 +2,7 @@ package pagestore
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/resource"
@@ -14,6 +15,8 @@ import (
 const maxQueuedBytes = 4 << 20
 
 type keepQueue struct {
+	isFull atomic.Bool
+
 	mutex  sync.Mutex
 	runs   []pageRun
 	buffer *block // its data has the pages of runs; nil unless the goroutine runs
@@ -37,15 +40,17 @@ func (s *Store) readCachedPage(page, lastPage uint32, buffer []byte) bool {
 	if page == 0 || page > lastPage || len(buffer) != s.pageSize || !s.IsAbsent(page) || s.getFatalError() != nil {
 		return false
 	}
-	if s.options.DiscardsFetchedPages {
-		return s.base.readCachedPage(page, buffer)
+	if s.keepQueue.isFull.Load() || !s.base.readCachedPage(page, buffer) {
+		return false
 	}
+	return s.options.DiscardsFetchedPages || s.queueForKeeping(page, buffer)
+}
+
+// queueForKeeping copies buffer. It returns false if the Store has failed or is closed.
+func (s *Store) queueForKeeping(page uint32, buffer []byte) bool {
 	queue := &s.keepQueue
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
-	if queue.buffer != nil && len(queue.buffer.data) >= maxQueuedBytes || !s.base.readCachedPage(page, buffer) {
-		return false
-	}
 	if queue.buffer == nil {
 		s.mutex.RLock()
 		defer s.mutex.RUnlock()
@@ -62,6 +67,7 @@ func (s *Store) readCachedPage(page, lastPage uint32, buffer []byte) bool {
 		queue.runs = append(queue.runs, pageRun{first: page, count: 1})
 	}
 	queue.buffer.data = append(queue.buffer.data, buffer...)
+	queue.isFull.Store(len(queue.buffer.data) >= maxQueuedBytes)
 	return true
 }
 
@@ -76,6 +82,7 @@ func (q *keepQueue) takeRuns() (runs []pageRun, buffer *block) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	runs, buffer, q.runs, q.buffer = q.runs, q.buffer, nil, nil
+	q.isFull.Store(false)
 	if len(runs) > 0 {
 		q.buffer = takeEmptyBlock()
 	}
