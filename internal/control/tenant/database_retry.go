@@ -65,7 +65,7 @@ func (d *database) openOrMove(ctx context.Context) (needsRetry bool) {
 	if tenant == nil || !shared.IsStoreHealthy() {
 		return true
 	}
-	if tenant.Deleted() {
+	if tenant.IsDeleted() {
 		return false // It serves no request.
 	}
 	logger := slog.With("tenant", d.name, "cause", err)

@@ -42,10 +42,10 @@ func (m *Manager) readTokens(ctx context.Context, id chain.TenantID) (manifest.T
 	switch {
 	case err != nil:
 		return manifest.Tokens{}, err
-	case tenant.Deleted():
+	case tenant.IsDeleted():
 		return manifest.Tokens{}, failure.Errorf(failure.Unauthorized, "the token's tenant %q is deleted", tenant.name)
 	}
-	return tenant.Tokens(), nil
+	return tenant.GetTokens(), nil
 }
 
 // ListForks returns a page of the tenant's live forks. If tokenID is not empty, it has only those that this token made.

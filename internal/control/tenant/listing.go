@@ -47,7 +47,7 @@ func (m *Manager) ListLiveTenants(ctx context.Context) (live []listing.Tenant, _
 		return nil, err
 	}
 	for _, tenant := range m.ListTenants() {
-		if m.FindByName(tenant.name) == tenant && !tenant.Deleted() {
+		if m.FindByName(tenant.name) == tenant && !tenant.IsDeleted() {
 			live = append(live, listedTenant{tenant})
 		}
 	}

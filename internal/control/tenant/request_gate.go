@@ -22,7 +22,7 @@ const (
 // AdmitRequest waits while requests are paused, and returns failure.NotOwner if the tenant's name refers to another
 // tenant. A route cannot show that: a deletion reaches the store, and frees the name, before this node learns of it.
 func (t *Tenant) AdmitRequest(ctx context.Context) error {
-	if err := t.requests.waitUntilOpen(ctx); err != nil || !t.Deleted() {
+	if err := t.requests.waitUntilOpen(ctx); err != nil || !t.IsDeleted() {
 		return err
 	}
 	// This tenant may have rewritten a lost name before its live successor.

@@ -46,7 +46,7 @@ func (t *Tenant) newPointResolver(point chain.Point) targetResolver {
 // refuseUndeletion checks inside the restore's task, because a deletion can complete after the request's admission.
 func (t *Tenant) refuseUndeletion(resolve targetResolver) targetResolver {
 	return func(ctx context.Context) (*restore.Reader, chain.Position, error) {
-		if t.Deleted() {
+		if t.IsDeleted() {
 			return nil, chain.Position{}, t.newDeletedWhileWaitingError()
 		}
 		return resolve(ctx)
@@ -60,7 +60,7 @@ type targetResolver func(context.Context) (*restore.Reader, chain.Position, erro
 func (t *Tenant) restoreFrom(
 	ctx context.Context, resolve targetResolver,
 ) (restored chain.Position, undoTxid chain.Txid, err error) {
-	isUndeletion, target := t.Deleted(), restoreTarget{tenant: t}
+	isUndeletion, target := t.IsDeleted(), restoreTarget{tenant: t}
 	// A running task refuses deletions and moves, so the wait for an unpublished point precedes it.
 	if target.reader, target.position, err = resolve(ctx); err != nil {
 		return restored, 0, err
@@ -151,7 +151,7 @@ func (r *restoration) close() {
 func (r *restoration) chooseMethod(ctx context.Context) (lifecycle.Event, error) {
 	var err error
 	switch t := r.tenant; {
-	case t.Deleted() && !r.options.isUndeletion:
+	case t.IsDeleted() && !r.options.isUndeletion:
 		err = failure.Errorf(failure.Conflict, "tenant %q was deleted before its restore began", t.name)
 	case r.hasDamagedRewindBase():
 		err = r.prepareSwitch(ctx, true)

@@ -124,5 +124,5 @@ func (m *Manager) serveRevocations(ctx context.Context, id chain.TenantID) (mani
 	if err != nil {
 		return manifest.Tokens{}, err
 	}
-	return tenant.Tokens(), nil
+	return tenant.GetTokens(), nil
 }

@@ -24,7 +24,7 @@ func (t *Tenant) OpenSession(ctx context.Context, readOnly bool) (session *engin
 		if err := t.requests.waitForAdmission(ctx, true); err != nil {
 			return nil, err
 		}
-		if t.Deleted() {
+		if t.IsDeleted() {
 			return nil, t.newDeletedWhileWaitingError()
 		}
 		err = t.database.withPages(ctx, func(pages *pagestore.Store) (err error) {
@@ -35,7 +35,7 @@ func (t *Tenant) OpenSession(ctx context.Context, readOnly bool) (session *engin
 	return session, err
 }
 
-func (t *Tenant) admitsSessions() bool { return t.requests.admitsSessions() && !t.Deleted() }
+func (t *Tenant) admitsSessions() bool { return t.requests.admitsSessions() && !t.IsDeleted() }
 
 func (t *Tenant) newEngineOptions() engine.Options {
 	settings := t.host.Config

@@ -20,21 +20,21 @@ func (t *Tenant) confirmServing(ctx context.Context) error {
 
 // waitUntilResumed waits out a pause that began after AdmitRequest.
 func (t *Tenant) waitUntilResumed(ctx context.Context) error {
-	wasDeleted := t.Deleted()
+	wasDeleted := t.IsDeleted()
 	err := t.requests.waitUntilOpen(ctx)
-	if err == nil && !wasDeleted && t.Deleted() {
+	if err == nil && !wasDeleted && t.IsDeleted() {
 		return t.newDeletedWhileWaitingError()
 	}
 	return err
 }
 
-// Status returns the current state of the tenant and its backup.
-func (t *Tenant) Status(ctx context.Context) (adminapi.TenantStatus, error) {
+// GetStatus returns the current state of the tenant and its backup.
+func (t *Tenant) GetStatus(ctx context.Context) (adminapi.TenantStatus, error) {
 	err := t.confirmServing(ctx)
 	return t.LocalStatus(), err
 }
 
-// LocalStatus is Status without the check that this node still owns the tenant.
+// LocalStatus is GetStatus without the check that this node still owns the tenant.
 func (t *Tenant) LocalStatus() adminapi.TenantStatus {
 	current, state := t.getBackup().Manifest(), t.getBackup().Status()
 	commitTxid, deletedAt := t.log.DurableTxid(), current.DeletedAt

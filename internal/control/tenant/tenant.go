@@ -69,8 +69,8 @@ func (t *Tenant) getProtection() lifecycle.Protection {
 	return action.GetProtection(t.getBackup().Manifest())
 }
 
-// Deleted reports whether the tenant is deleted, or has lost its name to another.
-func (t *Tenant) Deleted() bool {
+// IsDeleted reports whether the tenant is deleted, or has lost its name to another.
+func (t *Tenant) IsDeleted() bool {
 	switch state := t.executor.GetState(); state.Existence {
 	case lifecycle.Deleted, lifecycle.Undeleting, lifecycle.Expired:
 		return true
@@ -82,8 +82,8 @@ func (t *Tenant) Deleted() bool {
 // IsOpen reports whether the tenant's database is open.
 func (t *Tenant) IsOpen() bool { return t.database.isOpen() }
 
-// Tokens returns the tenant's token revocation state.
-func (t *Tenant) Tokens() manifest.Tokens { return t.getBackup().Manifest().Tokens }
+// GetTokens returns the tenant's token revocation state.
+func (t *Tenant) GetTokens() manifest.Tokens { return t.getBackup().Manifest().Tokens }
 
 // runTask runs the task that request starts, unless t has been unloaded.
 func (t *Tenant) runTask(ctx context.Context, request lifecycle.EventKind, available action.Handlers) error {

@@ -81,7 +81,7 @@ func (h transferHost) WithExecutor(id chain.TenantID, use func(transfer.Executor
 
 func (h transferHost) OpenTenant(ctx context.Context, id chain.TenantID) error {
 	tenant, err := h.loadTenant(ctx, id)
-	if err == nil && !tenant.Deleted() {
+	if err == nil && !tenant.IsDeleted() {
 		err = tenant.database.open(ctx)
 	}
 	return err
@@ -100,7 +100,6 @@ func (s transferSource) GetName() string            { return s.name }
 func (s transferSource) GetBackup() *backup.Tenant  { return s.getBackup() }
 func (s transferSource) GetLog() *nodelog.TenantLog { return s.log }
 func (s transferSource) GetState() lifecycle.State  { return s.executor.GetState() }
-func (s transferSource) IsDeleted() bool            { return s.Deleted() }
 func (s transferSource) IsHydrated() bool           { return s.executor.local.IsHydrated() }
 func (s transferSource) CountRunningSessions() int  { return s.database.countRunningSessions() }
 func (s transferSource) ResumeRequests()            { s.requests.resume() }

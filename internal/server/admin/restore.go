@@ -13,7 +13,7 @@ func (h *Handler) serveRestore(c *gateway.Call, tenant Tenant) error {
 	if err != nil {
 		return err
 	}
-	if keepDeleted && tenant.Deleted() {
+	if keepDeleted && tenant.IsDeleted() {
 		return gateway.NewDeletedError(c.TenantName)
 	}
 	restore := tenant.RestoreUnlessDeleted

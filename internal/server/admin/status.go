@@ -11,7 +11,7 @@ import (
 // getStatusAfterChange returns the status from whichever node now owns the tenant.
 // Its error is failure.OutcomeUnknown, so that the caller does not repeat the change.
 func (h *Handler) getStatusAfterChange(ctx context.Context, name string, tenant Tenant) (adminapi.TenantStatus, error) {
-	if status, err := tenant.Status(ctx); err == nil {
+	if status, err := tenant.GetStatus(ctx); err == nil {
 		return status, nil
 	}
 	status, err := h.fetchStatusAfterChange(ctx, name)
@@ -26,7 +26,7 @@ func (h *Handler) fetchStatusAfterChange(ctx context.Context, name string) (stat
 		if route.Local == nil {
 			status, err = h.gateway.NewPeerClient(route.Owner).GetStatusIncludingDeleted(ctx, name)
 		} else if err = route.Local.AdmitRequest(ctx); err == nil {
-			status, err = route.Local.Status(ctx)
+			status, err = route.Local.GetStatus(ctx)
 		}
 		return err
 	})
@@ -41,10 +41,10 @@ func serveStatus(c *gateway.Call, tenant Tenant) error {
 	if err != nil {
 		return err
 	}
-	if tenant.Deleted() && !includeDeleted {
+	if tenant.IsDeleted() && !includeDeleted {
 		return gateway.NewDeletedError(c.TenantName)
 	}
-	return c.WriteResult(tenant.Status(c.GetContext()))
+	return c.WriteResult(tenant.GetStatus(c.GetContext()))
 }
 
 func serveGenerations(c *gateway.Call, tenant Tenant) error {

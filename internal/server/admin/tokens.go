@@ -35,7 +35,7 @@ func (h *Handler) serveCreateToken(c *gateway.Call, tenant Tenant) error {
 		return err
 	}
 	token, err := h.gateway.Authenticator.IssueToken(auth.Grant{
-		Tenant: tenant.ID(), TenantName: c.TenantName, Access: body.Access, Epoch: tenant.Tokens().Epoch, ExpiresAt: expiresAt,
+		Tenant: tenant.ID(), TenantName: c.TenantName, Access: body.Access, Epoch: tenant.GetTokens().Epoch, ExpiresAt: expiresAt,
 		ShareName: tenant.GetShare().Name, ShareID: tenant.GetShare().Tenant, Ancestors: ancestors,
 	})
 	if err != nil {

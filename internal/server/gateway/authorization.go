@@ -34,7 +34,7 @@ func (c *Call) admitToTenant(tenant Tenant) error {
 		return err
 	}
 	// A fenced owner may not know that the tenant was undeleted, or that its name was reused.
-	if tenant.Deleted() || (!c.Identity.Admin && c.Identity.Tenant != tenant.ID()) {
+	if tenant.IsDeleted() || (!c.Identity.Admin && c.Identity.Tenant != tenant.ID()) {
 		if err := c.ConfirmOwnership(tenant); err != nil {
 			return err
 		}
@@ -54,7 +54,7 @@ func (c *Call) authorizeTenant(tenant Tenant) error {
 			return err
 		}
 	}
-	if mayUseDeleted := c.Endpoint.AllowsDeleted && c.Identity.Admin; tenant.Deleted() && !mayUseDeleted {
+	if mayUseDeleted := c.Endpoint.AllowsDeleted && c.Identity.Admin; tenant.IsDeleted() && !mayUseDeleted {
 		return NewDeletedError(c.TenantName)
 	}
 	return nil
@@ -63,7 +63,7 @@ func (c *Call) authorizeTenant(tenant Tenant) error {
 // checkToken admits a token that is not revoked, and that belongs to tenant or has made it.
 func checkToken(ctx context.Context, identity auth.Identity, tenantName string, tenant Tenant) error {
 	if !identity.IsOfOtherTenant(tenantName) {
-		return identity.CheckTenant(tenant.ID(), tenant.Tokens())
+		return identity.CheckTenant(tenant.ID(), tenant.GetTokens())
 	}
 	if !identity.IsCreator(tenant.GetCreator()) {
 		return identity.NewOtherTenantError()
@@ -102,7 +102,7 @@ func (c *Call) HideUnknownName(err error) error {
 // ConfirmOwnership fails on a fenced owner, whose token revocations may be outdated.
 // A call needs it unless it reads or changes tenant in another way.
 func (c *Call) ConfirmOwnership(tenant Tenant) error {
-	_, err := tenant.Status(c.GetContext())
+	_, err := tenant.GetStatus(c.GetContext())
 	return err
 }
 

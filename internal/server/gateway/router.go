@@ -30,12 +30,12 @@ type Route struct {
 // failure.NotOwner before it has an effect; the Gateway then routes the request again.
 type Tenant interface {
 	ID() chain.TenantID
-	Deleted() bool
+	IsDeleted() bool
 	// AdmitRequest waits out a move or deletion, and returns nil if the tenant's name still refers to it.
 	AdmitRequest(ctx context.Context) error
-	// Tokens returns the revocation state, without I/O. The caller does not modify it.
-	Tokens() manifest.Tokens
-	Status(ctx context.Context) (adminapi.TenantStatus, error)
+	// GetTokens returns the revocation state, without I/O. The caller does not modify it.
+	GetTokens() manifest.Tokens
+	GetStatus(ctx context.Context) (adminapi.TenantStatus, error)
 	// GetCreator returns the owner token that made this fork, or the zero value.
 	GetCreator() manifest.Creator
 	// ReadCreatorTokens returns the current revocation state of the creator's tenant, whose name is tenantName.

@@ -72,7 +72,7 @@ func (n *Node) IsDraining() bool { return n.Draining.Load() }
 
 func (n *Node) AddTenant(name string, options enginetest.Options) (*Tenant, error) {
 	defer n.Cluster.lock()()
-	if existing := n.Cluster.Tenants[name]; existing != nil && !existing.Deleted() {
+	if existing := n.Cluster.Tenants[name]; existing != nil && !existing.IsDeleted() {
 		return nil, failure.Errorf(failure.TenantExists, "tenant %q exists", name)
 	}
 	tenant := &Tenant{Cluster: n.Cluster, id: chain.NewTenantID(), name: name, Owner: n, Fixture: enginetest.Open(n.Cluster.T, options)}

@@ -39,7 +39,7 @@ func ResolveFakePoint(point chain.Point) chain.Position {
 }
 
 func (f *Tenant) ID() chain.TenantID                 { return f.id }
-func (f *Tenant) Deleted() bool                      { return f.DeletedAt.Load() != nil }
+func (f *Tenant) IsDeleted() bool                    { return f.DeletedAt.Load() != nil }
 func (f *Tenant) Sync(ctx context.Context) error     { return f.Cluster.runJob(ctx) }
 func (f *Tenant) Snapshot(ctx context.Context) error { return f.Cluster.runJob(ctx) }
 func (f *Tenant) Compact(ctx context.Context) error  { return f.Cluster.runJob(ctx) }
@@ -48,7 +48,7 @@ func (f *Tenant) GetOwnership() *engine.Ownership { return &f.ownership }
 
 func (f *Tenant) UpdateSettings(context.Context, time.Duration, *bool) error { return nil }
 
-func (f *Tenant) Tokens() manifest.Tokens {
+func (f *Tenant) GetTokens() manifest.Tokens {
 	defer f.Cluster.lock()()
 	return f.tokens
 }
@@ -62,7 +62,7 @@ func (f *Tenant) OpenSession(ctx context.Context, readOnly bool) (*engine.Sessio
 	return f.Fixture.Database.OpenSession(ctx, readOnly)
 }
 
-func (f *Tenant) Status(context.Context) (adminapi.TenantStatus, error) {
+func (f *Tenant) GetStatus(context.Context) (adminapi.TenantStatus, error) {
 	defer f.Cluster.lock()()
 	return adminapi.TenantStatus{
 		Name: f.name, ID: f.id, Owner: f.Owner.ID, CommitTxid: f.Fixture.Store.Position().Txid,
