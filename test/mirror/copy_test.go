@@ -15,6 +15,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/recovery"
+	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/garbage"
@@ -202,9 +203,15 @@ func TestTenantWithoutARestorableStateKeepsItsNameAndAForkOfALostPointDoesNot(t 
 	f.insertRows("shop", 1)
 	fork := f.forkTenant("shop", "preview", "1h")
 	f.copyObjects(slices.DeleteFunc(f.listSourceKeys(), func(key string) bool {
-		return strings.HasPrefix(key, layout.Snapshot.FormatKey(damaged)) || layout.Pack.Matches(key) && !slices.Contains(earlierKeys, key)
+		return layout.Pack.Matches(key) && !slices.Contains(earlierKeys, key)
 	}))
 	f.destroyCluster()
+	// Before format 5, the snapshot of an empty database is an object, which the copy lacks.
+	f.editTargetManifest(damaged, func(m *manifest.Manifest) {
+		first := m.Generations[0]
+		key := layout.Snapshot.FormatKey(damaged, first.ID, "000000-absent")
+		first.Snapshot.Chunks, first.Snapshot.Inline = []chain.ObjectRef{chain.NewObjectRef(key, first.Snapshot.Inline)}, nil
+	})
 
 	report := f.recoverTarget()
 	assert.Equal(t, recovery.StateDamaged, findTenant(report, damaged).State)
@@ -223,7 +230,7 @@ func TestTenantWithoutARestorableStateKeepsItsNameAndAForkOfALostPointDoesNot(t 
 
 func TestDamagedTenantGetsAnOwnerAndCanBeDeleted(t *testing.T) {
 	f := startFixture(t, devcluster.Options{NodeCount: 1})
-	id := f.createTenant("shop")
+	id := f.importTenant("shop")
 	f.compactTenants("shop")
 	f.copyObjectsExcept("streams/", layout.Snapshot.FormatKey(id), layout.Segment.FormatKey(id))
 	f.destroyCluster()

@@ -25,7 +25,7 @@ func (f *fixture) recoverWithSettings(id chain.TenantID, settings map[string]str
 
 func TestRecoveredTenantUploadsNoSnapshotUntilItsHistoryMustExpire(t *testing.T) {
 	f := startFixture(t, devcluster.Options{NodeCount: 1})
-	id := f.createTenant("shop")
+	id := f.importTenant("shop")
 	f.publishRows("shop", 3)
 	f.mirrorOnce()
 	snapshots := f.listETags(f.openTarget(), layout.Snapshot.FormatKey(id))
@@ -56,7 +56,7 @@ func TestRecoveredTenantUploadsNoSnapshotUntilItsHistoryMustExpire(t *testing.T)
 
 func TestRecoveredTenantRepairsTheLossOfTheSnapshotThatItShares(t *testing.T) {
 	f := startFixture(t, devcluster.Options{NodeCount: 1})
-	id := f.createTenant("shop")
+	id := f.importTenant("shop")
 	f.publishRows("shop", 3)
 	f.mirrorOnce()
 	f.recoverWithSettings(id, nil)

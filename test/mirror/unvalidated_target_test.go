@@ -40,7 +40,7 @@ func (s unvalidatingStore) Put(ctx context.Context, key string, data []byte, opt
 func TestRepeatedExactCopyReplacesASnapshotThatWasCorruptedOnItsWayIn(t *testing.T) {
 	f := startFixture(t, devcluster.Options{NodeCount: 1})
 	f.mirrorOnce()
-	f.createTenant("shop")
+	f.importTenant("shop")
 	expected := f.insertRows("shop", 2)
 	f.compactTenants("shop")
 	require.NoError(t, f.Nodes[0].Stop())
