@@ -23,6 +23,9 @@ const (
 	bulkStallAfter   = 2 * time.Second
 	// maxLiveAttemptCount bounds the concurrent attempts of one call.
 	maxLiveAttemptCount = 4
+	// The hedges of an urgent write follow each other by one part in hedgeSpacingDivisor of the first one's delay.
+	// Few first attempts are that late, so this cuts the tail for fewer requests than an earlier first hedge.
+	hedgeSpacingDivisor = 7
 	// maxHedgedResponseSize is the largest response that is requested again while it is arriving.
 	maxHedgedResponseSize = 256 << 10
 	// A larger body that has resumed after a pause may pause pauseAllowanceFactor times as long, up to maxPauseAllowance,
@@ -40,7 +43,7 @@ type callOptions struct {
 	key    string
 	class  requestClass
 	// hedgeAfter, if positive, is when the second attempt starts even if the first is progressing.
-	// An urgent write starts a third attempt after 1.5 times that.
+	// An urgent write starts a third and a fourth attempt soon after that.
 	hedgeAfter time.Duration
 	// stallAfter is how long all live attempts must be idle before another starts.
 	stallAfter time.Duration
@@ -290,8 +293,8 @@ func (c *call[T]) getNextAttemptTime() time.Time {
 		return c.retryAt
 	case c.attemptCount == 1 && c.hedgeAfter > 0:
 		return c.live[0].startedAt.Add(c.hedgeAfter)
-	case c.attemptCount == 2 && c.hedgeAfter > 0 && c.class == classUrgentWrite:
-		return c.live[0].startedAt.Add(c.hedgeAfter * 3 / 2)
+	case c.attemptCount < maxLiveAttemptCount && c.hedgeAfter > 0 && c.class == classUrgentWrite:
+		return c.live[0].startedAt.Add(c.hedgeAfter + time.Duration(c.attemptCount-1)*c.hedgeAfter/hedgeSpacingDivisor)
 	default:
 		return c.activeAt.Add(c.stallAfter)
 	}

@@ -67,17 +67,20 @@ func TestUnansweredRequestIsSentAgain(t *testing.T) {
 	})
 }
 
-func TestUrgentWriteWithSlowHedgeGetsThirdAttempt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		start := time.Now()
-		require.NoError(t, simulateCall(t, newSimulatedEndpoint(), urgentWrite, func(number int32) (time.Duration, error) {
-			if number <= 2 {
-				return time.Hour, nil
-			}
-			return simulatedLatency, nil
-		}))
-		assert.Equal(t, 225*time.Millisecond+simulatedLatency, time.Since(start))
-	})
+func TestUrgentWriteWithSlowHedgesGetsAThirdAndAFourthAttempt(t *testing.T) {
+	for slowCount, expectedDelay := range map[int32]time.Duration{2: 160 * time.Millisecond, 3: 180 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			start, options := time.Now(), urgentWrite
+			options.hedgeAfter = 140 * time.Millisecond
+			require.NoError(t, simulateCall(t, newSimulatedEndpoint(), options, func(number int32) (time.Duration, error) {
+				if number <= slowCount {
+					return time.Hour, nil
+				}
+				return simulatedLatency, nil
+			}))
+			assert.Equal(t, expectedDelay+simulatedLatency, time.Since(start))
+		})
+	}
 }
 
 func TestProgressingTransferHasNoDeadlineAndNoDuplicate(t *testing.T) {

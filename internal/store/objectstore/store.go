@@ -39,7 +39,7 @@ type PutOptions struct {
 	// KeepTorn stops a create-only Put from replacing a truncated copy of data that it
 	// finds after a failed attempt. Set it if that could be another writer's torn write.
 	KeepTorn bool
-	// HedgeAfter, if positive, starts a second identical request after this delay, and a third after 1.5 times it.
+	// HedgeAfter, if positive, starts a second identical request after this delay, and two more soon after it.
 	HedgeAfter time.Duration
 	// Deadline, if not nil, is called for each request. The store applies it only if its own clock has not passed
 	// the result on arrival. Otherwise, and perhaps up to a second earlier, the Put fails with ErrDeadlineRefused.
