@@ -56,7 +56,7 @@ func (t *Target) AbandonArrival(ctx context.Context) error {
 
 // leaveStream detaches a tenant that is not loaded.
 func (t *Target) leaveStream(ctx context.Context) error {
-	if !t.service.Stream.Tail(t.id).Attached && t.getLog().OwnershipEpoch() == 0 {
+	if !t.service.Stream.Tail(t.id).Attached && !t.getLog().IsAttached(t.getLog().OwnershipEpoch()) {
 		return nil
 	}
 	if err := t.service.Stream.Flush(ctx, t.id); err != nil {

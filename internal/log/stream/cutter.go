@@ -121,7 +121,7 @@ func (c *cutter) getDeadline() time.Time {
 
 // getHeartbeatTime returns the zero time while a pack is unpublished, so a store outage queues no heartbeats.
 func (c *cutter) getHeartbeatTime(input cutterInput) time.Time {
-	if !input.hasTenants || c.sequence != input.mark {
+	if !input.needsHeartbeats || c.sequence != input.mark {
 		return time.Time{}
 	}
 	return c.lastPackTime.Add(c.heartbeatInterval)

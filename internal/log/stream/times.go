@@ -85,10 +85,10 @@ func (w *Writer) addUnstoredRanges(ctx context.Context, next *pack.Index, option
 	return nil
 }
 
-// publishLateRanges publishes the ranges of former tenants while the stream has no tenant, and so no heartbeat packs.
+// publishLateRanges publishes the ranges of former tenants while the stream has no heartbeat packs.
 func (w *Writer) publishLateRanges(ctx context.Context, options Options) error {
 	for contextutil.Sleep(ctx, options.HeartbeatInterval) {
-		if !w.getCutterInput().hasTenants && len(options.TimeRecorder.ListUnstored()) > 0 {
+		if !w.getCutterInput().needsHeartbeats && len(options.TimeRecorder.ListUnstored()) > 0 {
 			if err := w.PublishPack(ctx); err != nil {
 				return err
 			}

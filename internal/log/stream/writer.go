@@ -165,7 +165,18 @@ func (w *Writer) PackLatency() time.Duration {
 // cutterInput is the part of a Writer's state on which the cutter's schedule depends.
 type cutterInput struct {
 	mark, flushCount, packRequestCount uint64
-	hasTenants                         bool
+	needsHeartbeats                    bool
+}
+
+// needsHeartbeats reports whether a tenant's closed time follows the stream's, or
+// the last commit of a detached one is unchecked. It requires the mutex.
+func (w *Writer) needsHeartbeats() bool {
+	for _, tenant := range w.index.Tenants {
+		if tenant.Attached || w.index.Times.IsUnchecked(tenant.Head.Time) {
+			return true
+		}
+	}
+	return false
 }
 
 func (w *Writer) getCutterInput() cutterInput {
@@ -173,7 +184,7 @@ func (w *Writer) getCutterInput() cutterInput {
 	defer w.mutex.Unlock()
 	return cutterInput{
 		mark: w.index.Mark, flushCount: w.flushCount, packRequestCount: w.packRequestCount,
-		hasTenants: len(w.index.Tenants) > 0,
+		needsHeartbeats: w.needsHeartbeats(),
 	}
 }
 
