@@ -241,7 +241,7 @@ func BenchmarkLeader(b *testing.B) {
 
 func TestCloseWakesEveryBlockedWaiter(t *testing.T) {
 	c := startCluster(t, 3, 2)
-	errs := make(chan error, 4*watermarkShardCount)
+	errs := make(chan error, 4*maxShardCount)
 	ctx := c.newTimeout(time.Minute)
 	for range cap(errs) {
 		go func() { errs <- c.leader.WaitDurable(ctx, 1<<40) }()
