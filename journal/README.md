@@ -26,6 +26,7 @@ Reviews and runs: [Large tenants: 60 GB, VACUUM, moves and bulk segments](large-
 - [Double-quoted strings as a tenant's setting](double-quoted-strings.md)
 - [Correctly rounded math functions, and extensions](math-functions.md)
 - [Forwarding and authorisation](request-forwarding.md)
+- [CPU time of a read, and of forwarding](request-path.md)
 - [Streams that outlive their session](portable-streams.md)
 - [Hrana over WebSocket, and multiplexed forwarding](websocket.md)
 - [No commit delay for a sequential client](sequential-clients.md)
@@ -121,6 +122,7 @@ Reviews and runs: [Review of the tenant lifecycle](review-tenant.md); [Review of
 ## Overload
 
 - [Maximum throughput, and overload](overload.md)
+- [Overload: wait, then refuse](admission-queue.md)
 - [One account of a node's resources, and disk space](resource-account.md)
 - [The memory and connections of requests](request-memory.md)
 - [Sharing the cores among tenants](sql-scheduling.md)

@@ -35,6 +35,8 @@ Neither further change showed a gain, so neither was kept. In the run with 18,86
 
 ## Options
 
+A [queue](admission-queue.md) has since replaced the choice below.
+
 Two cores, one run each. Cells are lag, acknowledged txn/s and p99 latency. No request failed with anything but `rate_limited`, and every sampled restore was exact.
 
 | Admission | 12,000 txn/s offered | Twice the sustained rate |
