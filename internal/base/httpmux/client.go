@@ -81,7 +81,8 @@ func (c *Client) sendRequest(request *http.Request) (*responseBody, error) {
 		return nil, err
 	}
 	body := &responseBody{client: c, ctx: request.Context(), frames: c.emptyChannels.Get().(chan frame)}
-	if body.id = c.addRequest(body.frames); body.id == 0 || c.connection.sendBuffer(frameRequest, body.id, buffer) != nil {
+	body.id = c.addRequest(body.frames)
+	if body.id == 0 || c.connection.sendBuffer(frameRequest, body.id, buffer) != nil {
 		return nil, ErrRetired
 	}
 	return body, nil

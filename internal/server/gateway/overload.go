@@ -66,7 +66,8 @@ func newAdmissionQueue(requests *Limiter, resources resource.Account) *admission
 	coreCount, connectionCount := max(resources.Machine.CPUs, 2), resources.Connections.GetUsage().Capacity
 	return &admissionQueue{
 		maxWaitingCount: int(min(requests.nodeLimit, connectionCount/waitingConnectionDivisor)),
-		requests:        requests, burstCount: burstRequestsPerCore * coreCount, maxRunnableCount: runnablePerCore * coreCount,
+		requests:        requests,
+		burstCount:      burstRequestsPerCore * coreCount, maxRunnableCount: runnablePerCore * coreCount,
 		countRunnable: countRunnableGoroutines, queues: map[Scope][]waitingRequest{},
 	}
 }
