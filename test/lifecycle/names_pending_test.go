@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -230,17 +231,28 @@ func TestCreatorThatFillsALostCopyOfTheWinnersBindingIsRefused(t *testing.T) {
 				if !hasHolder {
 					f.refuseUploads("name-holders/")
 				}
-				var winner adminapi.TenantStatus
-				// The loser has checked the name, and waits for its manifest.
-				f.runAfterPut("/manifest.0", func(*cluster.Machine) {
-					winner = f.createEmptyTenant(name)
-					f.requireSuccess(f.admin.ExecuteSQL(f.ctx, name, "CREATE TABLE items AS SELECT 1"))
-					time.Sleep(100 * time.Millisecond)
-					f.damageObjects(emulator.DamageDelete, catalog.NameKey(name)+".1")
-					require.NoError(f.t, f.Store.SetFaults(1))
+				// The loser has checked the name, and gets no response for its manifest until the winner's copy is lost.
+				var loserKey atomic.Pointer[string]
+				held, released := make(chan struct{}), make(chan struct{})
+				f.hook.Store(new(storeHook(func(_ *cluster.Machine, _, key string) {
+					if strings.HasSuffix(key, "/manifest.0") && loserKey.CompareAndSwap(nil, &key) {
+						close(held)
+					}
+					if heldKey := loserKey.Load(); heldKey != nil && key == *heldKey {
+						<-released
+					}
+				})))
+				waitForLoser := startCall(func() (adminapi.TenantStatus, error) {
+					return f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{})
 				})
-				_, err := f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{})
-				f.requireCode(failure.TenantExists, err)
+				<-held
+				winner := f.createEmptyTenant(name)
+				f.requireSuccess(f.admin.ExecuteSQL(f.ctx, name, "CREATE TABLE items AS SELECT 1"))
+				time.Sleep(time.Second)
+				f.damageObjects(emulator.DamageDelete, catalog.NameKey(name)+".1")
+				close(released)
+				f.requireCode(failure.TenantExists, waitForLoser())
+				f.endStoreFaults()
 				f.waitForCompletion(winner.ID)
 				require.Equal(f.t, winner.ID, f.requireOneTenant())
 				f.requireRowCount(f.admin, 1)
