@@ -120,13 +120,18 @@ func (r *rebalancer) observeNode() rebalance.Observation {
 
 func (r *rebalancer) describeTenant(tenant Tenant) rebalance.Tenant {
 	current := tenant.GetBackup().Manifest()
-	isComplete := current.Protection() == manifest.Protected && (current.IsShared() || tenant.IsHydrated())
 	described := rebalance.Tenant{
 		ID: tenant.ID(), Standby: current.Standby, RequestCount: tenant.CountRunningSessions(),
-		IsMovable: isComplete && current.FindPendingUndoPoint() == nil && current.PlacedUntil < r.service.Clock.Now(),
+		IsMovable: isMovable(current, tenant.IsHydrated(), r.service.Clock.Now()),
 	}
 	if !current.IsShared() {
 		described.SizeBytes = int64(tenant.GetLog().Head().PageCount) * int64(current.PageSize)
 	}
 	return described
+}
+
+// isMovable is false while the name is pending. A move waits for that to end, and would then refuse its creator's move.
+func isMovable(current *manifest.Manifest, isHydrated bool, now chain.Time) bool {
+	isComplete := current.Protection() == manifest.Protected && (current.IsShared() || isHydrated)
+	return isComplete && current.PendingName == nil && current.FindPendingUndoPoint() == nil && current.PlacedUntil < now
 }
