@@ -44,6 +44,7 @@ Reviews and runs: [Review of imports, configuration, SQL replies and store error
 - [A stream index that the store rolls back](index-rollback.md)
 - [Leaving replica sets, and removing a node](planned-stops.md)
 - [Failover in five seconds](fast-failover.md)
+- [The order and the cost of a failover's claims](failover-order.md)
 - [A failover waits while listings or node records fail](failover-in-a-partial-store-outage.md)
 - [Rebalancing without a master](rebalancing.md)
 - [A late log copy, damaged frames, and commits beyond a seal](late-log-copy.md)
@@ -112,6 +113,7 @@ Reviews and runs: [Review of compaction, retention, collection and repair](revie
 - [Ending the tokens that a revoked token obtained](token-ancestors.md)
 - [Restart, failover and moves](ownership.md)
 - [A name directory instead of two broadcasts](name-directory.md)
+- [Listing tenants from their owners](listing-from-owners.md)
 - [Tenant lifecycle](tenant-lifecycle.md)
 - [Retire and collect](retire-and-collect.md)
 - [Lazy open, hydration and standbys](lazy-open-and-standbys.md)

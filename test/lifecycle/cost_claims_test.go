@@ -43,10 +43,14 @@ func TestFailoverCostsTheSameForEachTenantOnAnyNumberOfNodes(t *testing.T) {
 				})
 				f.t.Logf("%v", counts)
 				assert.Equal(f.t, operationCount, counts.peerCalls["claim"])
-				// A claim, three registrations, and a share of the probes, marks and gossip.
-				assert.LessOrEqual(f.t, sumCounts(counts.peerCalls), 7*operationCount)
+				registerCount, probeCount := counts.peerCalls["directory_register"], counts.peerCalls["probe"]
+				assert.LessOrEqual(f.t, registerCount, 3*operationCount)
+				assert.Less(f.t, probeCount, 3*operationCount, "the claims share their probes")
+				otherCount := sumCounts(counts.peerCalls) - counts.peerCalls["claim"] - registerCount - probeCount
+				assert.LessOrEqual(f.t, otherCount, operationCount*3/2, "marks and gossip")
 				assert.LessOrEqual(f.t, sumCounts(counts.storeReads), 30*operationCount)
-				assert.LessOrEqual(f.t, counts.storeReads["change-witnesses"], 2*operationCount, "the witness and its bound")
+				assert.LessOrEqual(f.t, counts.storeReads["change-witnesses"], 2*operationCount+operationCount/20,
+					"the witness and its bound, and hedged reads")
 				assert.NotContains(f.t, f.countByOwner(), f.owner.ID)
 			})
 		})

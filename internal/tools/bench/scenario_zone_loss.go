@@ -91,7 +91,10 @@ func (t *trial) createIdleTenant(ctx context.Context, name string) error {
 	entry := t.service.ChooseNode()
 	_, err := entry.CreateTenant(ctx, name, adminapi.CreateRequest{})
 	if err == nil && !t.service.SpreadsTenants {
-		_, err = entry.MoveTenant(ctx, name, t.service.Nodes[0].ID)
+		// A move is refused while another task of the new tenant runs, and times out on a saturated machine.
+		_, err = backoff.Retry(ctx, func() (adminapi.TenantStatus, error) {
+			return entry.MoveTenant(ctx, name, t.service.Nodes[0].ID)
+		}, backoff.WithMaxElapsedTime(operationTimeout))
 	}
 	if err == nil {
 		_, err = entry.ExecuteSQL(ctx, name, fmt.Sprintf("CREATE TABLE %q(payload)", name))
