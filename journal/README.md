@@ -97,6 +97,7 @@ Reviews and runs: [Review of the store, clock and start-up code](review-store.md
 - [Restore: partition the log, then write each page once](restore-pipeline.md)
 - [Reading one page of any txid from the store](page-reader.md)
 - [Restoring in place by the pages that differ](in-place-restore.md)
+- [An in-place restore whose time does not grow with its change](rewind-switch.md)
 - [One commit path per tenant](manifest-commit-path.md)
 - [Fork and create: serial store round trips](fork-latency.md)
 - [Forks that share their source's objects](shared-forks.md)
