@@ -97,7 +97,8 @@ func TestManifestRolledBackWithinAnOwnershipUndoesNoChange(t *testing.T) {
 			func(f *fixture) { f.requireSuccess(f.admin.DeleteTenant(f.ctx, name)) }, (*manifest.Manifest).IsDeleted,
 		},
 		"pin": {
-			func(f *fixture) { f.createFork(name, "copy", "24h") },
+			// TestPinThatIsRolledBackBeforeItsWitnessIsRepeated covers an earlier rollback.
+			func(f *fixture) { f.waitForCompletion(f.createFork(name, "copy", "24h").ID) },
 			func(m *manifest.Manifest) bool { return len(m.Pins) == 1 },
 		},
 		"compaction": {

@@ -116,7 +116,7 @@ func TestUnwritableBoundBlocksNeitherAFailoverNorARestart(t *testing.T) {
 
 func TestFallbackBoundShowsARollback(t *testing.T) {
 	for label, change := range map[string]func(*fixture){
-		"fork":       func(f *fixture) { f.createFork(name, "preview", "7d") },
+		"fork":       func(f *fixture) { f.waitForCompletion(f.createFork(name, "preview", "7d").ID) },
 		"revocation": (*fixture).revokeAllTokens,
 	} {
 		t.Run(label, func(t *testing.T) {
