@@ -11,6 +11,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [Page patches instead of full pages](page-patches.md)
 - [Digests of the page hashes](hash-digests.md)
 - [A page store that starts without its pages](sparse-page-store.md)
+- [Cold writes and scans of a fork](cold-forks.md)
 - [CPU, bytes and lag of a commit](commit-path.md)
 - [Trade-offs of the write path](write-path-trade-offs.md)
 

@@ -36,3 +36,28 @@ The file is four to five times slower, because each row is looked up in each ind
 - An unknown function in a `CHECK` or index made the Go binding panic: it slices the statement at an offset into the stored definition. The importer compiles a padded copy to get the message.
 - A failed `.dump` was expected to end with `ROLLBACK`. Given a table that it cannot parse, sqlite3 3.53 writes an error comment and then `COMMIT`, which loads as an empty database. Such a comment now refuses the dump.
 - The first oracle compared an imported dump with the file that was dumped. A dump of a UTF-16 file loads as UTF-8 and sorts differently, in stock SQLite too. The oracle is now stock SQLite's load of the same dump.
+
+## Proving indexes in one pass
+
+`PRAGMA integrity_check` was 98% of the checks. It looks up each row in each index, at random offsets. `quick_check` omits only that and the order of a table without rowids, and took 0.7 s of 3.4 s on 500 MB of `oltp`, and 0.9 s of 26.9 s on `indexed`.
+
+| Option | Verdict |
+|-|-|
+| One connection for each table | Most databases have one large table |
+| Check everything in Go | Repeats SQLite's checks of b-trees, constraints and virtual tables |
+| `quick_check`, beside a pass in Go that only accepts | Chosen |
+
+The pass requires each index to be in order and free of duplicates, and the sums of randomly seeded 64-bit hashes of its entries and of its table's rows to be equal. A table with a computed index, UTF-16 text, a row from before `ADD COLUMN` or an indexed value beyond the first MiB of its row gets `integrity_check` of its own. Any problem repeats the whole `integrity_check`, so each diagnosis is still SQLite's.
+
+A test flips single bits and compares the verdict with SQLite's. It refuted the belief that `quick_check` covers the order of a table without rowids. With that fixed, 28,000 draws over seven schemas gave no disagreement.
+
+Single runs on a shared machine, of the checks alone:
+
+| 500 MB of | Before, s | With the proof, s |
+|-|-|-|
+| `oltp` | 3.4 | 1.1 |
+| `indexed` | 26.9 | 1.7 |
+
+On generated files that were not used for tuning, the CPU time of the checks fell from 12.6 to 4.1 s (1.15 GB, one index) and from 9.7 to 1.7 s (289 MB, four indexes). That includes reading consecutive pages 128 KiB at a time, since system calls were half of what remained. The upload is also written back as it arrives, whose gain was not measured.
+
+**The miss.** With the proof alone, `bench restore --size 1GB` imported at 180 MB/s, against a target of 300. Receiving, checking and the first snapshot still run one after another, and the snapshot alone took 2.5 of those 5.6 s. It cannot simply start earlier, because the checks may change the file. `foreign_key_check` still looks up each row.

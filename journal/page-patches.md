@@ -54,3 +54,15 @@ Copies read only the previous image, so `Compose` maps the second patch's copies
 patch's operations. It needs no page image, and compaction therefore needs no snapshot. After 20,000
 transactions on a table that started with 2,000 rows, the largest composed patch was 4,104 B for a
 4,096 B page. The hard bound is 4 bytes per page byte, for a page reordered byte by byte.
+
+## Large values and search
+
+The target was 0.6 of 0.4's backup CPU on `large-values` and `search`. A profile of all three nodes on `large-values` had 6.9 s: the match search 1.0, zstd 1.1 (once for the pack and once for the layer), system calls 1.1, and the collector and allocator about 0.9.
+
+- The search now takes longer steps through a long literal run. Sizes in `BenchmarkSQLitePages` fell by 0.2 to 0.8%, probably because zero runs are now extended backward.
+- Journal buffers come from pools and are no longer cleared before they are overwritten. They were half of `search`'s time in `makeslice`.
+- The heap profile samples every 4 MiB. At Go's default it took 2 to 3% of the CPU time.
+
+**A miss.** Two alternating pairs on an overloaded machine, with `one-server --size-scale 0.05 --duration 10s`, show no gain beyond their noise: `large-values` 16.6–17.3 ms a transaction in 0.4 and 16.2–16.9 now, `search` 2.1–3.4 and 2.3–2.8. By the profile, these changes can save about a fifth. The rest is compression, replication and the scheduler.
+
+Not built: encoding against a page version in place, which would hold the store's mutex while it encodes, for a copy that is 1% of `search`. Nor was a dictionary for layers: a prototype saved 11% of `oltp`'s retained bytes, or $0.0009 of $0.021 for a million commits. That does not pay for a new block format in which one damaged object affects many.

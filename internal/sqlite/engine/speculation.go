@@ -12,7 +12,7 @@ import (
 
 // A writer that reads an absent page waits for the store while it holds the write lock. So its statements first run
 // speculatively, beside those of other writers, only to make their pages present. That run has a read view and no
-// transaction of the page store, so it cannot commit.
+// transaction of the page store, so it cannot commit. See journal/cold-forks.md.
 
 const (
 	// maxSpeculationDuration bounds what a statement that computes, or a store that does not answer, can waste.
