@@ -101,6 +101,8 @@ Reviews and runs: [Review of the store, clock and start-up code](review-store.md
 - [An in-place restore whose time does not grow with its change](rewind-switch.md)
 - [One commit path per tenant](manifest-commit-path.md)
 - [Fork and create: serial store round trips](fork-latency.md)
+- [A creation and a fork in two rounds of writes](two-round-creation.md)
+- [Splitting the tenant package](tenant-split.md)
 - [Forks that share their source's objects](shared-forks.md)
 - [Reading the replacement before destroying a copy](backup-evidence.md)
 - [Deleting stored objects by proof](deletion-by-proof.md)
