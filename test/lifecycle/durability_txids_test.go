@@ -88,6 +88,13 @@ func TestFormerOwnerSkipsTheTxidsOfARemovedSuccessorAfterItHasSeenItsFailover(t 
 }
 
 func TestFormerOwnerSkipsTheTxidsOfASuccessorThatJoinedDuringItsPause(t *testing.T) {
+	for _, peerDelay := range []time.Duration{0, 8 * time.Second, 18 * time.Second} {
+		t.Run(peerDelay.String(), func(t *testing.T) { resumeOwnerInAnEmptiedBucket(t, peerDelay) })
+	}
+}
+
+// resumeOwnerInAnEmptiedBucket lets the former owner reach the store peerDelay before it reaches its log replicas.
+func resumeOwnerInAnEmptiedBucket(t *testing.T, peerDelay time.Duration) {
 	runWithNodes(t, 5, func(f *fixture) {
 		f.createCompactedTenant()
 		resumeOwner := f.owner.Pause()
@@ -111,6 +118,7 @@ func TestFormerOwnerSkipsTheTxidsOfASuccessorThatJoinedDuringItsPause(t *testing
 		successor.KeepDown()
 		successor.Kill()
 		f.emptyBucket()
+		time.AfterFunc(peerDelay, f.Network.Block(f.ListLinks(f.owner)...))
 		resumeOwner()
 		time.Sleep(20 * time.Second)
 		f.removeNode(successor)

@@ -22,6 +22,9 @@ const (
 	maxUnindexedBytes = 32 << 20
 )
 
+// confirmTimeout bounds the wait for a log replica before a lost index is recreated.
+const confirmTimeout = 15 * time.Second
+
 // idleIndexDelay is the time from a closing pack to the index write, unless another pack follows.
 const idleIndexDelay = 500 * time.Millisecond
 
@@ -202,7 +205,7 @@ func (w *Writer) maintainIndex(ctx context.Context, log Log, options Options) er
 func (w *Writer) writeIndex(ctx context.Context, options Options, isRetry bool) (stored storedIndex, err error) {
 	previous, write := w.getStoredIndex().value, register.Swap
 	if isRetry {
-		if previous, write, err = w.reloadIndex(ctx, options.OnIndexLost); err != nil {
+		if previous, write, err = w.reloadIndex(ctx, options); err != nil {
 			return stored, err
 		}
 	}
@@ -244,17 +247,20 @@ func (w *Writer) writeIndex(ctx context.Context, options Options, isRetry bool) 
 type registerWriteFunc = func(context.Context, objectstore.Store, string, register.Value, []byte) (register.Value, error)
 
 // reloadIndex returns the register value to replace after a failed write and how to do so, or ErrFenced.
-func (w *Writer) reloadIndex(ctx context.Context, onLost func()) (register.Value, registerWriteFunc, error) {
+func (w *Writer) reloadIndex(ctx context.Context, options Options) (register.Value, registerWriteFunc, error) {
 	current, err := w.healIndex(ctx)
 	isEarlierEpoch := err == nil && current.Epoch < w.getStoredIndex().Epoch && current.State != pack.StateAbandoned
 	isRolledBack := isEarlierEpoch || err == nil && current.value.Revision < w.getStoredIndex().value.Revision
-	if onLost != nil && (isRolledBack || IsIndexLost(err)) {
-		onLost()
+	if options.OnIndexLost != nil && (isRolledBack || IsIndexLost(err)) {
+		options.OnIndexLost()
 	}
 	switch {
 	case IsIndexLost(err):
 		slog.Error("both copies of the stream index are lost", "stream", w.id.String(), "error", err)
-		return w.getStoredIndex().value, register.Recreate, w.prepareRecreation(ctx)
+		if err = confirmUnsealed(ctx, options); err == nil {
+			err = w.prepareRecreation(ctx)
+		}
+		return w.getStoredIndex().value, register.Recreate, err
 	case err == nil && !isEarlierEpoch &&
 		(current.State != pack.StateOpen || current.WriterID != w.getStoredIndex().WriterID):
 		err = w.newStateError(ErrFenced, &current.Index)
@@ -263,6 +269,20 @@ func (w *Writer) reloadIndex(ctx context.Context, onLost func()) (register.Value
 		err = w.prepareRecreation(ctx)
 	}
 	return current.value, register.Swap, err
+}
+
+// confirmUnsealed returns ErrFenced unless a log replica confirms the epoch. The store may have lost a seal
+// with the index, and a recreated index would hide that another node has continued the tenants.
+func confirmUnsealed(ctx context.Context, options Options) error {
+	if options.ConfirmOwnership == nil {
+		return nil
+	}
+	replicaCtx, cancel := context.WithTimeout(ctx, confirmTimeout)
+	defer cancel()
+	if err := options.ConfirmOwnership(replicaCtx); err != nil && ctx.Err() == nil {
+		return fmt.Errorf("%w: the index is lost, and no log replica confirms the epoch: %s", ErrFenced, err.Error())
+	}
+	return ctx.Err()
 }
 
 // prepareRecreation makes it safe to create the index again after both copies were lost.

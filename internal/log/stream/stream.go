@@ -85,6 +85,8 @@ type Options struct {
 	OnPublished func(chain.TenantID)
 	// OnIndexLost, if set, is called before the writer replaces a lost or rolled-back index. It must not block.
 	OnIndexLost func()
+	// ConfirmOwnership, if set, returns nil only if a log replica knows of no seal of the epoch.
+	ConfirmOwnership func(context.Context) error
 	// BeforeFence, if set, is called before SetReplicas ends an epoch whose index was lost. The stored index is open meanwhile.
 	BeforeFence func(context.Context)
 	// CompactedTxid is polled for detached tenants. If nil, only SetCompacted releases their pieces.

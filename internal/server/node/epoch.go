@@ -73,7 +73,7 @@ func (n *node) startEpoch(ctx context.Context) (*runningEpoch, error) {
 	}
 	current.lifetime, current.cancel = context.WithCancelCause(context.WithoutCancel(ctx))
 	indexLost := contextutil.NewSignal()
-	streamOptions := n.newStreamOptions(current.backups, indexLost)
+	streamOptions := n.newStreamOptions(current, indexLost)
 	current.services.Go(func() { current.cancel(writer.Run(current.lifetime, log, streamOptions)) })
 	current.services.Go(func() { n.rebuilder.RegisterAfterIndexLoss(current.lifetime, indexLost) })
 	current.services.Go(func() { n.rebuilder.AuditOwnRecord(current.lifetime) })
@@ -156,7 +156,8 @@ func (n *node) newBackupOptions(current *runningEpoch) backup.Options {
 	}
 }
 
-func (n *node) newStreamOptions(backups *backup.Service, indexLost contextutil.Signal) stream.Options {
+func (n *node) newStreamOptions(current *runningEpoch, indexLost contextutil.Signal) stream.Options {
+	backups := current.backups
 	return stream.Options{
 		Clock:             n.clock.Now,
 		PackInterval:      n.config.PackInterval,
@@ -165,6 +166,7 @@ func (n *node) newStreamOptions(backups *backup.Service, indexLost contextutil.S
 		TimeRecorder:      n.timeRecorder,
 		EnforcesDeadlines: n.store.EnforcesDeadlines,
 		ForwardRanges:     n.membership.ForwardRanges,
+		ConfirmOwnership:  current.Leader.ConfirmOwnership,
 		BeforeFence:       backups.RewriteLostManifests,
 		OnPublished:       backups.NotifyPublished,
 		OnIndexLost: func() {
