@@ -33,6 +33,7 @@ Reviews and runs: [Large tenants: 60 GB, VACUUM, moves and bulk segments](large-
 - [No commit delay for a sequential client](sequential-clients.md)
 - [CPU time of a transaction at saturation](transaction-batching.md)
 - [Fewer wake-ups below saturation](wake-ups.md)
+- [Clock checks on the commit path](clock-checks-on-the-commit-path.md)
 - [What an import checks](import-checks.md)
 - [Paths, URLs and secrets: refuse, do not expand](configuration-literals.md)
 - [Console](console.md)
