@@ -74,7 +74,9 @@ func (r *registrar) tryRegistration(ctx context.Context, node string) bool {
 		err = nil // The node has no stream yet, or it reports that loss when it starts.
 	}
 	for _, current := range manifests {
-		if ownership.HoldsName(current) && current.Owner.Stream.Node == node {
+		// A creation replies before it clears its pending name, so that is no sign of an unfinished one.
+		isCreated := !current.IsDeleted() && current.PendingName != nil && current.PendingName.DeletedAt == 0
+		if (isCreated || ownership.HoldsName(current)) && current.Owner.Stream.Node == node {
 			m.Directory.RegisterForOwner(directory.Entry{
 				Tenant: current.Tenant, Name: current.Name, State: directory.Named, OwnershipEpoch: current.Owner.Epoch, Owner: node,
 			})

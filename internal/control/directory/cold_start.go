@@ -24,10 +24,13 @@ const (
 	// completionTimeout bounds the wait of one caller. The registrations continue for the next one.
 	completionTimeout     = 10 * time.Second
 	completionConcurrency = 8
+	// readFailureTimeout is how long after this node's start a failed read refuses its callers. The fault may be this
+	// node's own, and another node then registers the tenants. An object that no node reads must not stop all creations.
+	readFailureTimeout = time.Minute
 )
 
 // FindAfterRegistrations is Find once the tenants of every node have been registered since the cluster's cold start.
-// It returns failure.Unavailable while that takes longer than completionTimeout.
+// It returns failure.Unavailable while that takes longer than completionTimeout, or fails within readFailureTimeout.
 func (d *Directory) FindAfterRegistrations(ctx context.Context, key string) ([]Entry, error) {
 	if err := d.waitForRegistrations(ctx); err != nil {
 		return nil, err
@@ -49,11 +52,13 @@ func (d *Directory) waitForRegistrations(ctx context.Context) error {
 	defer cancel()
 	select {
 	case <-d.completions.DoChan("", d.completeRegistrations):
-		return nil
+		if len(d.listUnregisteredNodes()) == 0 || d.getAge() > readFailureTimeout {
+			return nil
+		}
 	case <-ctx.Done():
-		return failure.Errorf(failure.Unavailable,
-			"the cluster is starting, and has not read the tenant names of %d nodes yet", len(d.listUnregisteredNodes()))
 	}
+	return failure.Errorf(failure.Unavailable,
+		"the cluster is starting, and has not read the tenant names of %d nodes yet", len(d.listUnregisteredNodes()))
 }
 
 func (d *Directory) listUnregisteredNodes() []peer.Address {
