@@ -16,7 +16,7 @@ It copies no manifest. A mirrored one is cut at its compacted position and may l
 
 ## Scrub
 
-The scrub is the same check with the stores exchanged. A schedule derived only from the time would need no state, but skips the tenants whose turn falls into a downtime. A cursor object would need a fence of its own against a recovery. So the mirrored manifest has the last result, at two PUTs a tenant and week. It does not read mirrored pieces, which a compaction replaces within minutes.
+The scrub is the same check with the stores exchanged. A schedule derived only from the time would need no state, but skips the tenants whose turn falls into a downtime. A cursor object would need a fence of its own against a recovery. So the mirrored manifest has the last result, at two PUTs a tenant and week. Mirrored pieces have [a scrub of their own](bugs/t11-mirrored-pieces-had-no-scrub.md).
 
 ## The console
 

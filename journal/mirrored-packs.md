@@ -39,7 +39,7 @@ The recovered manifest also keeps the mirror's branches, and the collector skips
 [Announcements](mirror-announcements.md), [substitutes for lost segments](bugs/p40-mirrored-pieces-replace-no-lost-segment.md) and the [deletion of leftovers](mirror-repair-and-scrub.md#leftovers) came later. These limits remain:
 
 - **A large transaction delays the other tenants of its node**, since the round copies it before it swaps the index. Other streams do not wait.
-- **After an accepted loss, a tenant's commits arrive only from its next compaction.** No mirrored piece continues the manifest across the gap.
+- **No mirrored piece continues a manifest across the gap of an accepted loss.** This was thought to delay a tenant until its next regular compaction. [It does not](bugs/t12-mirror-lag-omitted-reused-txids.md).
 
 ## Measured
 

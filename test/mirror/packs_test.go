@@ -184,12 +184,26 @@ func TestUncompactedTxidsThatARollbackReusesAreNotMixedAndStayInABranch(t *testi
 	f.requireRestore(former, "shop")
 	_, err := f.restoreFrom(f.target, "shop", selectTime(last.Timestamp)...)
 	requireCode(t, failure.NotBackedUp, err)
+	assert.GreaterOrEqual(t, f.simulateLagAfterOneMinute(t), time.Minute)
 
 	f.compactTenants("shop")
 	report := f.waitUntilMirrorHasNoGarbage("shop")
+	assert.LessOrEqual(t, f.simulateLagAfterOneMinute(t), 15*time.Second)
 	require.Equal(t, 1, report.CountBranches())
 	f.requireRestore(last, "shop")
 	f.requireRestore(former, "shop", "--branch", strconv.FormatUint(report.Tenants[0].Branches[0], 10))
+}
+
+// simulateLagAfterOneMinute runs a follower on copies of both stores.
+func (f *fixture) simulateLagAfterOneMinute(t *testing.T) (lag time.Duration) {
+	mirrored, original, now := readImage(t, f.openTarget()), readImage(t, f.openSource()), time.Now()
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(now))
+		running, _ := startFollower(t, original.load(t), mirrored.load(t), mirror.Options{})
+		time.Sleep(time.Minute)
+		lag = running.GetLag()
+	})
+	return lag
 }
 
 // stoppedSource is the bucket of a killed node, to whose stream a test appends.

@@ -106,6 +106,9 @@ func (m *Mirror) GetStatus() adminapi.MirrorStatus {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	for _, status := range m.streams {
+		result.DamagedObjectCount += int(status.damagedObjectCount.Load())
+	}
 	for id, status := range m.statuses {
 		if status.scrub != nil && m.options.Shard.hasTenant(id) {
 			result.DamagedObjectCount += status.scrub.DamagedObjectCount

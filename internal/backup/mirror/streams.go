@@ -5,10 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/parallel"
@@ -41,6 +44,8 @@ type streamStatus struct {
 	isFinished bool
 	// copiedAt is the start of the last round that succeeded, or zero once isFinished is set. It needs Mirror.mutex.
 	copiedAt time.Time
+	// damagedObjectCount counts the objects that the last scrub of the stream could not replace.
+	damagedObjectCount atomic.Int64
 }
 
 func (s Shard) hasStream(id chain.StreamID) bool {
@@ -92,11 +97,18 @@ func (m *Mirror) syncStream(ctx context.Context, status *streamStatus) (err erro
 	if err != nil {
 		return fmt.Errorf("mirror stream %s: %w", status.id, err)
 	}
-	for _, tenant := range round.index.Tenants {
+	for id, tenant := range round.index.Tenants {
 		if len(tenant.SkippedTxids) > 0 {
 			slog.Warn("the source lacks a piece, so its tenant is mirrored only after its repair or compaction",
 				"stream", status.id.String(), "error", round.skipped)
 			return nil // The lag grows meanwhile.
+		}
+		if isLinked, err := m.checkLastRunIsLinked(ctx, id, tenant); err != nil {
+			return fmt.Errorf("mirror stream %s: %w", status.id, err)
+		} else if !isLinked {
+			slog.Warn("the source has reused txids of a tenant, whose commits are mirrored only after their compaction",
+				"stream", status.id.String(), "tenant_id", id)
+			return nil
 		}
 	}
 	m.mutex.Lock()
@@ -105,6 +117,28 @@ func (m *Mirror) syncStream(ctx context.Context, status *streamStatus) (err erro
 		status.copiedAt = time.Time{}
 	}
 	return nil
+}
+
+// checkLastRunIsLinked reports whether a restore from the target reaches the last piece of tenant. It reads
+// only if the last run repeats a txid, as after a rollback of the source. Other runs wait for an announced manifest.
+func (m *Mirror) checkLastRunIsLinked(
+	ctx context.Context, id chain.TenantID, tenant *mirrorindex.Tenant,
+) (bool, error) {
+	runs := slices.DeleteFunc(slices.Clone(tenant.Runs), func(run *mirrorindex.Run) bool { return len(run.Pieces) == 0 })
+	if len(runs) < 2 {
+		return true, nil
+	}
+	last := runs[len(runs)-1]
+	isRepeated := func(run *mirrorindex.Run) bool { return run.Head.Txid >= last.Pieces[0].FirstTxid }
+	if !slices.ContainsFunc(runs[:len(runs)-1], isRepeated) {
+		return true, nil
+	}
+	stored, err := readStoredManifest(ctx, m.target, id)
+	if err != nil || !stored.hasState() {
+		return true, err // The status of the tenant has its lag.
+	}
+	tail, err := restore.NewMirrorTails(m.target).ReadTail(ctx, stored.Manifest)
+	return tail.Head.Txid >= last.Head.Txid && tail.Head.Time >= last.Head.Time, err
 }
 
 // syncStreams makes one round on each stream.
@@ -200,6 +234,12 @@ func (m *Mirror) addStream(id chain.StreamID, noticedAt time.Time) *streamStatus
 }
 
 func (m *Mirror) followStream(ctx context.Context, status *streamStatus) {
+	var scrubber sync.WaitGroup
+	defer status.damagedObjectCount.Store(0)
+	defer scrubber.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	scrubber.Go(func() { m.followPieceScrubs(ctx, status) })
 	for !status.isFinished {
 		nextTime := time.Now().Add(roundInterval)
 		if err := m.syncStream(ctx, status); err != nil && ctx.Err() == nil {

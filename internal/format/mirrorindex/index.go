@@ -78,6 +78,17 @@ func (p Piece) Continues(previous chain.Position) bool {
 	return p.FirstTxid == previous.Txid+1 && (p.BaseChecksum == 0 || p.BaseChecksum == previous.Checksum.Lo)
 }
 
+// ListKeys returns the objects of p, in the order of those of its Segment.
+func (p Piece) ListKeys() (keys []string) {
+	if p.Segment == nil {
+		return []string{p.Key}
+	}
+	for _, object := range p.Segment.Objects {
+		keys = append(keys, object.Key)
+	}
+	return keys
+}
+
 // FindLatestRun returns the last run of ownershipEpoch, or nil.
 func (t *Tenant) FindLatestRun(ownershipEpoch uint64) *Run {
 	for _, run := range slices.Backward(t.Runs) {
@@ -122,12 +133,8 @@ func (x *Index) ListKeys() map[string]bool {
 	for _, tenant := range x.Tenants {
 		for _, run := range tenant.Runs {
 			for _, piece := range run.Pieces {
-				if piece.Segment == nil {
-					keys[piece.Key] = true
-					continue
-				}
-				for _, object := range piece.Segment.Objects {
-					keys[object.Key] = true
+				for _, key := range piece.ListKeys() {
+					keys[key] = true
 				}
 			}
 		}
