@@ -55,6 +55,7 @@ Reviews and runs: [Review of imports, configuration, SQL replies and store error
 - [One index per stream](stream-index.md)
 - [Small tails](small-tails.md)
 - [Work that follows a node's tenants](dense-nodes.md)
+- [Dormant deleted tenants](dormant-tenants.md)
 - [The seal](stream-seal.md)
 - [A seal depends only on its stream](seal-depends-only-on-its-stream.md)
 - [Bulk transactions, backlogs and outages](stream-bulk.md)

@@ -55,8 +55,13 @@ type testCluster struct {
 }
 
 func startCluster(t *testing.T, directory, compactionInterval string) testCluster {
+	return startClusterWithDormancy(t, directory, compactionInterval, "1h")
+}
+
+func startClusterWithDormancy(t *testing.T, directory, compactionInterval, dormantAfter string) testCluster {
 	cluster := clustertest.Start(t, devcluster.Options{Directory: directory, Settings: map[string]string{
 		"retention": century, "failover_timeout": "1h", "compaction_interval": compactionInterval, "rewind_switch_bytes": "256KiB",
+		"dormant_after": dormantAfter,
 	}})
 	return testCluster{cluster, t, client.New(cluster.Nodes[0].URL, cluster.Info.AdminToken, client.Options{})}
 }

@@ -36,6 +36,7 @@ var requiredFeatures = []string{
 	"seal with a tail", "bulk segment", "level 1", "level 2", "level 3", "layer", "fork", "restore", "deleted tenant",
 	"revoked token", "shared fork", "pin", "manifest_witness", "time_record", "uncertain times",
 	"cluster_record", "cluster_anchor", "pack with times", "index with times", "pack with announcements",
+	"dormant tenant", "dormant_entry",
 }
 
 type generator struct {
@@ -47,7 +48,8 @@ func TestGenerateFixture(t *testing.T) {
 	if *generatedName == "" {
 		t.Skip("run make compatibility-fixture")
 	}
-	g := &generator{startCluster(t, t.TempDir(), "100ms"), map[string]*expectedTenant{}}
+	g := &generator{startClusterWithDormancy(t, t.TempDir(), "100ms", "1s"), map[string]*expectedTenant{}}
+	g.writeDormantTenant()
 	g.writeCompactedHistory()
 	g.killWithUnshippedLog()
 	require.NoError(t, g.Stop())
@@ -93,6 +95,17 @@ func (g *generator) waitForCompaction(name string) {
 		}
 		segments := generations[len(generations)-1].Segments
 		return len(segments) > 0 && segments[len(segments)-1].ToTxid == g.tenants[name].getLastState().Txid
+	}, time.Minute, 20*time.Millisecond)
+}
+
+func (g *generator) writeDormantTenant() {
+	g.createTenant("dormant", "node-1", adminapi.CreateRequest{})
+	g.requireSuccess(g.admin.DeleteTenant(g.t.Context(), "dormant"))
+	g.tenants["dormant"].Deleted = true
+	store := clustertest.OpenStore(g.t, g.Info.Store)
+	require.Eventually(g.t, func() bool {
+		current, err := catalog.ReadManifestByName(g.t.Context(), store, "dormant")
+		return err == nil && current.IsDormant()
 	}, time.Minute, 20*time.Millisecond)
 }
 
@@ -211,6 +224,7 @@ func listFeatures(report inspect.Report) []string {
 		}
 	case *manifest.Manifest:
 		addIf(content.IsDeleted(), "deleted tenant")
+		addIf(content.IsDormant(), "dormant tenant")
 		addIf(content.IsShared(), "shared fork")
 		addIf(len(content.Pins) > 0, "pin")
 		addIf(len(content.UncertainTimes) > 0, "uncertain times")

@@ -126,7 +126,9 @@ func (x *inventory) addTenant(ctx context.Context, id chain.TenantID) error {
 	if m := current.Manifest; m.GetState() != manifest.Fence {
 		x.addKeys(append(register.CopyKeys(catalog.NameKey(m.Name)), catalog.HolderKey(m.Name))...)
 		for _, owner := range append(slices.Clone(m.FormerOwners), m.Owner) {
-			addUnread(x.streams, owner.Stream)
+			if !m.IsDormant() {
+				addUnread(x.streams, owner.Stream)
+			}
 		}
 	}
 	return nil

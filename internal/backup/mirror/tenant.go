@@ -227,6 +227,8 @@ func (s *tenantSync) buildNextManifest(ctx context.Context) (next *manifest.Mani
 	}
 	if next.Mirror != nil {
 		closedTime, streams = next.Owner.ClosedTime, next.Mirror.Streams
+	} else if next.IsDormant() {
+		closedTime, streams = next.Owner.ClosedTime, nil
 	}
 	next.EndHistoryAt(next.Compacted, closedTime)
 	next.IsWitnessed, next.Garbage = false, nil

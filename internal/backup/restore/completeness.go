@@ -65,7 +65,7 @@ func (v *view) findSealedTime(ctx context.Context, seal *stream.SealInfo, localT
 		return 0, err
 	}
 	sealerTime := seal.ClosedTime + storeTime - chain.TimeOf(object.LastModified)
-	if sealerTime < min(localTime, storeTime).Add(-clock.Resolution) {
+	if !v.manifest.IsDormant() && sealerTime < min(localTime, storeTime).Add(-clock.Resolution) {
 		// A copy of the bucket has the time of the copy as LastModified.
 		owner := v.manifest.Owner.Stream
 		marker, err := stopmarker.Read(ctx, v.store, owner.Node)

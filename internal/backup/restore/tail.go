@@ -71,6 +71,10 @@ func (v *view) readTail(ctx context.Context) (*tail, error) {
 	var indexErr, manifestErr error
 	if v.ownerTail != nil {
 		streamTail = *v.ownerTail
+	} else if m.IsDormant() {
+		// The manifest ends the transactions like a seal, until a claim changes it.
+		seal := &stream.SealInfo{Key: register.CopyKeys(catalog.ManifestKey(m.Tenant))[0], ClosedTime: m.Owner.ClosedTime}
+		streamTail = stream.Tail{Seal: seal, HasTimes: true}
 	} else if streamTail, indexErr = v.readStreamTail(ctx, m.Owner); indexErr != nil && !failure.IsDamage(indexErr) {
 		return nil, indexErr
 	}

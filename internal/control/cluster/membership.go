@@ -35,6 +35,8 @@ const (
 
 // Membership is this node's view of the fleet. It reads the store only on demand.
 type Membership struct {
+	// ClaimDormant has a node claim a dormant tenant. It is set before the first call of EnsureOwner.
+	ClaimDormant func(context.Context, chain.TenantID) error
 	// OnPeerTime, if set before the first probe, receives the wall clock of each other node that
 	// answers one. The node read peerTime between sent and received. Calls may be concurrent.
 	OnPeerTime func(node string, sent, received time.Time, peerTime chain.Time)

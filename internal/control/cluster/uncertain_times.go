@@ -31,6 +31,9 @@ func (m *Membership) ForwardRanges(ctx context.Context, tenant chain.TenantID, r
 	case current.Manifest.GetState() == manifest.Expired:
 		return nil
 	}
-	_, err = Call(ctx, m, current.Manifest.Owner.Stream.Node, AddUncertainTimesMethod, UncertainTimesRequest{tenant, ranges})
+	if current.Manifest.IsDormant() && !current.Manifest.LacksUncertainTimes(ranges) {
+		return nil
+	}
+	_, err = CallOwner(ctx, m, current.Manifest, AddUncertainTimesMethod, UncertainTimesRequest{tenant, ranges})
 	return err
 }

@@ -39,6 +39,7 @@ type Config struct {
 	Retention          time.Duration `key:"retention"`
 	GCGrace            time.Duration `key:"gc_grace" zero:"allowed"`
 	VerifyInterval     time.Duration `key:"verify_interval"`
+	DormantAfter       time.Duration `key:"dormant_after"`
 	SuspectTimeout     time.Duration `key:"suspect_timeout"`
 	FailoverTimeout    time.Duration `key:"failover_timeout" zero:"allowed"`
 	FoundingDelay      time.Duration `key:"founding_delay" zero:"allowed"`
@@ -92,6 +93,7 @@ func Default() Config {
 		Retention:          720 * time.Hour,
 		GCGrace:            time.Hour,
 		VerifyInterval:     24 * time.Hour,
+		DormantAfter:       time.Hour,
 		SuspectTimeout:     2 * time.Second,
 		FailoverTimeout:    3 * time.Second,
 		FoundingDelay:      12 * time.Second,

@@ -25,7 +25,7 @@ import (
 // succeeds once the tenant's manifest names no abandoned stream.
 const ClaimMethod peer.Method[ClaimRequest, struct{}] = "claim"
 
-// ClaimRequest names a tenant of the abandoned Stream.
+// ClaimRequest names a tenant of the abandoned Stream, or a dormant one if that is zero.
 type ClaimRequest struct {
 	Tenant            chain.TenantID     `json:"tenant"`
 	Stream            chain.StreamID     `json:"stream"`
@@ -38,6 +38,9 @@ type LossAuthorization struct {
 	Stream         chain.StreamID `json:"stream"`
 	OwnershipEpoch uint64         `json:"ownership_epoch"`
 }
+
+// IsForDormant reports whether the request asks for an owner of the dormant tenant id.
+func (r ClaimRequest) IsForDormant(id chain.TenantID) bool { return r == ClaimRequest{Tenant: id} }
 
 // AcceptsLossOf reports whether the request gives up the database that owner may have.
 func (r ClaimRequest) AcceptsLossOf(owner manifest.Ownership) bool {
@@ -117,6 +120,11 @@ func (r *Reassigner) ReassignTenant(ctx context.Context, request ClaimRequest) e
 	return r.sendClaim(ctx, request, standby, false)
 }
 
+// ClaimDormantTenant gives an owner to the tenant id if it is dormant.
+func (r *Reassigner) ClaimDormantTenant(ctx context.Context, id chain.TenantID) error {
+	return r.sendClaim(ctx, ClaimRequest{Tenant: id}, "", false)
+}
+
 // reassignUnclaimed is ReassignTenant for a tenant that probably names the request's stream. One copy of its
 // manifest then suffices, since it only suggests the standby: the claimer reads and verifies the manifest.
 func (r *Reassigner) reassignUnclaimed(ctx context.Context, request ClaimRequest, sharesProbes bool) error {
@@ -139,7 +147,7 @@ func (r *Reassigner) sendClaim(ctx context.Context, request ClaimRequest, standb
 			return cmp.Or(claimErr, err)
 		}
 		_, claimErr = cluster.Call(ctx, r.members, target.Node, ClaimMethod, request)
-		if claimErr == nil {
+		if claimErr == nil && !request.IsForDormant(request.Tenant) {
 			r.claimers.addClaimers(request.Stream.Node, claimers{request.Tenant: target.Address})
 		}
 		// Every node meets the same damage.

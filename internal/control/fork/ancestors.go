@@ -51,7 +51,7 @@ func (s *Service) CompactAncestors(ctx context.Context, current *manifest.Manife
 
 func (s *Service) callAncestor(ctx context.Context, id chain.TenantID, method peer.Method[chain.TenantID, struct{}]) error {
 	ancestor, err := catalog.ReadManifest(ctx, s.Owners.Store, id)
-	if err == nil {
+	if err == nil && !ancestor.Manifest.IsDormant() { // A dormant tenant has neither a tail nor a pin.
 		_, err = cluster.Call(ctx, s.Owners.Membership, ancestor.Manifest.Owner.Stream.Node, method, id)
 	}
 	return err

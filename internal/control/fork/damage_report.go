@@ -38,7 +38,7 @@ func (s *Service) sendDamageReport(ctx context.Context, report damageReport) err
 	if err != nil || (current.Manifest.IsTombstone() && len(current.Manifest.Pins) == 0) {
 		return err
 	}
-	_, err = cluster.Call(ctx, s.Owners.Membership, current.Manifest.Owner.Stream.Node, reportObjectsMethod, report)
+	_, err = cluster.CallOwner(ctx, s.Owners.Membership, current.Manifest, reportObjectsMethod, report)
 	return err
 }
 

@@ -190,7 +190,7 @@ func (s *Service) NotifyForkOfDamage(ctx context.Context, fork chain.TenantID) e
 	if err != nil || !current.Manifest.NeedsSourcePin() {
 		return err
 	}
-	_, err = cluster.Call(ctx, s.Owners.Membership, current.Manifest.Owner.Stream.Node, sourceDamageMethod, fork)
+	_, err = cluster.CallOwner(ctx, s.Owners.Membership, current.Manifest, sourceDamageMethod, fork)
 	return err
 }
 

@@ -115,7 +115,7 @@ func (c *collection) deleteRedundantData(ctx context.Context) (err error) {
 // checkOwner keeps the files while an owner that may have started sparse can still need their pages.
 func (c *collection) checkOwner(ctx context.Context) error {
 	current := c.reader.Manifest()
-	if len(c.directories) == 0 || current.IsTombstone() || current.IsShared() {
+	if len(c.directories) == 0 || current.IsTombstone() || current.IsShared() || current.IsDormant() {
 		return nil
 	}
 	err := c.options.CheckOwnerIsHydrated(ctx, current)

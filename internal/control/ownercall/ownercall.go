@@ -72,5 +72,9 @@ func findOwner(ctx context.Context, client Client, target Reference, refresh boo
 	if err != nil {
 		return "", err
 	}
-	return current.Manifest.Owner.Stream.Node, commit.CheckNotExpired(current.Manifest)
+	owned, err := client.Membership.EnsureOwner(ctx, current.Manifest)
+	if err != nil {
+		return "", err
+	}
+	return owned.Owner.Stream.Node, commit.CheckNotExpired(owned)
 }

@@ -85,7 +85,7 @@ func (r *recovery) writeManifest(ctx context.Context, t *tenant) error {
 // finishManifest adds the segments of the plan and the gap, and gives the tenant to the recovery's stream.
 func (r *recovery) finishManifest(ctx context.Context, t *tenant) error {
 	m := t.next
-	m.Branches = m.ListBranches()
+	m.Branches, m.DormantAt = m.ListBranches(), 0
 	m.Owner.Stream, m.Owner.Epoch, m.Mirror = r.stream, m.Owner.Epoch+ownershipEpochStep, nil
 	if m.IsTombstone() {
 		m.EndHistoryAt(m.Compacted, m.Owner.ClosedTime)

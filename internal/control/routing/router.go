@@ -61,6 +61,7 @@ type Members interface {
 	SendProbe(ctx context.Context, node string, timeout time.Duration) (cluster.Status, error)
 	StartSharedProbe(node string) <-chan singleflight.Result
 	MayServeTenants(ctx context.Context, node string) bool
+	EnsureOwner(ctx context.Context, current *manifest.Manifest) (*manifest.Manifest, error)
 	IsOwnRecordLost(ctx context.Context) bool
 	ReadIndexedManifests(ctx context.Context, node string, isExcluded func(chain.TenantID) bool) ([]*manifest.Manifest, error)
 }
@@ -281,6 +282,9 @@ func (r *Router) findOwner(ctx context.Context, name string) (Location, error) {
 			return location, nil
 		}
 	}
+	if current, err = r.members.EnsureOwner(ctx, current); err != nil {
+		return Location{}, err
+	}
 	return r.waitUntilServed(ctx, current.Tenant, current.Owner.Stream)
 }
 
@@ -333,7 +337,11 @@ func (r *Router) rereadOwner(ctx context.Context, tenant chain.TenantID, previou
 	if err != nil {
 		return chain.StreamID{}, err
 	}
-	return current.Manifest.Owner.Stream, nil
+	owned, err := r.members.EnsureOwner(ctx, current.Manifest)
+	if err != nil {
+		return chain.StreamID{}, err
+	}
+	return owned.Owner.Stream, nil
 }
 
 // isFailoverOverdue reports whether id is abandoned and has been unserved for indexReadInterval.

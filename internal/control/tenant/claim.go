@@ -14,8 +14,10 @@ const promotionVerifyDelay = time.Minute
 
 // claimTenant answers failover.ClaimMethod. The work continues if the caller stops waiting.
 func (m *Manager) claimTenant(ctx context.Context, request failover.ClaimRequest) (struct{}, error) {
-	// The index is read beside the manifest. PrepareClaim reports an error.
-	m.host.tasks.Go(func(ctx context.Context) { _, _ = m.host.Packs.ReadAbandonedIndex(ctx, request.Stream) })
+	if !request.IsForDormant(request.Tenant) {
+		// The index is read beside the manifest. PrepareClaim reports an error.
+		m.host.tasks.Go(func(ctx context.Context) { _, _ = m.host.Packs.ReadAbandonedIndex(ctx, request.Stream) })
+	}
 	return struct{}{}, m.host.withExecutor(request.Tenant, func(claimer *executor) error {
 		return claimer.reconcile(context.WithoutCancel(ctx), request)
 	})

@@ -81,6 +81,7 @@ func (m *maintenance) visitTenant(id chain.TenantID) {
 		m.expiryTimers[id] = time.AfterFunc(min(remainder, maxExpiryCheckDelay), func() { m.pending.addTenant(id) })
 	}
 	m.host.storedSpace.recordTenant(tenant)
+	tenant.scheduleDormancy()
 	if !needsMaintenance(tenant) {
 		return
 	}

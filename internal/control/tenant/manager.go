@@ -87,6 +87,7 @@ func Start(ctx context.Context, options Options, previous *Manager) *Manager {
 	shared.tasks.Go(manager.loadAll)
 	shared.tasks.Go(newMaintenance(shared).maintainTenants)
 	shared.tasks.Go(shared.reclaimLog)
+	shared.tasks.Go(shared.auditDormantTenants)
 	shared.transfers.Start()
 	return manager
 }
@@ -117,7 +118,11 @@ func (m *Manager) ListTenants() []*Tenant { return m.host.registry.listTenants()
 
 // Load returns the tenant id, or failure.NotOwner if its manifest names another node.
 func (m *Manager) Load(ctx context.Context, id chain.TenantID) (*Tenant, error) {
-	return m.host.loadTenant(ctx, id)
+	tenant, err := m.host.loadTenant(ctx, id)
+	if err == nil {
+		tenant.dormancy.recordUse() // Every request to a deleted tenant passes here.
+	}
+	return tenant, err
 }
 
 // ListUnprovedPaths returns the retired copies that hold a state or commits that no backup has.

@@ -41,6 +41,10 @@ func (h *host) sendOffer(ctx context.Context, offer localcopy.Offer) error {
 	for _, checkpoint := range offer.Checkpoints {
 		request.Txids = append(request.Txids, checkpoint.Txid)
 	}
+	current, err := h.Membership.EnsureOwner(ctx, current)
+	if err != nil {
+		return ignoreDamage(err)
+	}
 	// The damage may be why no other node has claimed the tenant.
 	if tenant, err := h.loadTenant(ctx, current.Tenant); err == nil {
 		return ignoreDamage(tenant.repairWithCopy(ctx, request))

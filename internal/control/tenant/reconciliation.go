@@ -133,7 +133,12 @@ func (r *reconciliation) inspectManifest(ctx context.Context) (lifecycle.Event, 
 		result.Ownership = lifecycle.Foreign
 		return result, nil
 	}
-	if r.claim, err = r.executor.target.PrepareClaim(ctx, current); err != nil {
+	if target := r.executor.target; !current.Manifest.IsDormant() {
+		r.claim, err = target.PrepareClaim(ctx, current)
+	} else if r.request.IsForDormant(id) || target.HasJoinedAfter(current.Manifest.Owner) {
+		r.claim, err = target.PrepareDormantClaim(current)
+	}
+	if err != nil {
 		return action.ClassifyError(err)
 	}
 	if result.Ownership = lifecycle.Foreign; r.claim != nil {

@@ -37,6 +37,7 @@ type Tenant struct {
 	database  *database
 	retention *logRetention
 	restores  restoreExclusion
+	dormancy  dormancyTimer
 
 	// hasHeldName is set once the name is known to have referred to the tenant, which that of a refused creation never did.
 	hasHeldName atomic.Bool
@@ -128,6 +129,7 @@ func (t *Tenant) verifyBackup(ctx context.Context) (lifecycle.Event, error) {
 
 // close ends the tenant's requests and jobs. Later requests fail with cause.
 func (t *Tenant) close(cause error) {
+	t.dormancy.stop()
 	t.database.refuseUse(cause)
 	t.requests.close(cause)
 	if tenantBackup := t.getBackup(); tenantBackup != nil {

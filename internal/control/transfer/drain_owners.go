@@ -36,7 +36,7 @@ func (c *ownerCheck) checkOwners(ctx context.Context, tenants []chain.TenantID) 
 	c.checkedAt, c.silentSince = time.Now(), map[string]time.Time{}
 	for _, id := range tenants {
 		current, err := catalog.ReadManifest(ctx, c.service.Store, id)
-		if err != nil {
+		if err != nil || current.Manifest.IsDormant() {
 			continue
 		}
 		owner := current.Manifest.Owner.Stream.Node

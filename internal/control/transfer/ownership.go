@@ -26,7 +26,7 @@ func SetOwner(next *manifest.Manifest, owner manifest.Ownership) {
 	if next.Compacted.Txid < owner.Start.Txid && next.Owner.Start.Txid < owner.Start.Txid {
 		next.FormerOwners = append(next.FormerOwners, next.Owner)
 	}
-	if next.Owner = owner; next.Standby == owner.Stream.Node {
+	if next.Owner, next.DormantAt = owner, 0; next.Standby == owner.Stream.Node {
 		next.Standby = ""
 	}
 }

@@ -16,6 +16,9 @@ func (m *Manifest) Validate() error {
 }
 
 func (m *Manifest) validateChain() error {
+	if m.IsDormant() && (m.GetState() != Deleted || m.Owner.Stream != chain.StreamID{} || m.Owner.Start != m.Compacted) {
+		return errors.New("a dormant tenant is not deleted, names a stream, or has uncompacted transactions")
+	}
 	if m.IsTombstone() {
 		if len(m.Generations)+len(m.Archives) > 0 || m.HasUnsharedPin() {
 			return errors.New("an expired tenant has generations or unshared pins")

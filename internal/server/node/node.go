@@ -196,6 +196,7 @@ func newNode(lifetime context.Context, settings config.Config, version string, e
 	n.blockedLogs = acceptloss.NewBlockedLogs(lifetime, n.store)
 	n.placement, n.detector = placement.NewPolicy(n.membership), health.NewDetector(settings.NodeID, n.membership)
 	n.reassigner = failover.NewReassigner(n.store, n.membership, n.placement)
+	n.membership.ClaimDormant = n.reassigner.ClaimDormantTenant
 	n.router = routing.NewRouter(n.store, n.membership, n.reassigner, settings.FailoverTimeout)
 	n.blockCache = blockcache.New(n.resources.Machine.PlanMemory().BlockCacheBytes)
 	n.packs = packcache.New(n.store, n.membership, n.blockCache)

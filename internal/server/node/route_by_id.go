@@ -35,7 +35,11 @@ func (b backend) RouteByID(ctx context.Context, id chain.TenantID) (gateway.Rout
 	if err := commit.CheckNotExpired(current.Manifest); err != nil {
 		return gateway.Route{}, err
 	}
-	return b.routeToOwner(ctx, id, current.Manifest.Owner.Stream.Node)
+	owned, err := b.membership.EnsureOwner(ctx, current.Manifest)
+	if err != nil {
+		return gateway.Route{}, err
+	}
+	return b.routeToOwner(ctx, id, owned.Owner.Stream.Node)
 }
 
 func (b backend) ReadManifest(ctx context.Context, id chain.TenantID) (*manifest.Manifest, error) {

@@ -24,6 +24,7 @@ var (
 	NameHolder        = &Kind{"name_holder", "name-holders/*", "BBNM", Replaceable, CopyEvidence, DeleteNever, nil}
 	ReservedName      = &Kind{"reserved_name", "reserved-names/*", "BBNM", Immutable, CopyEvidence, DeleteWithTenant, nil}
 	ForkEntry         = &Kind{"fork_entry", "forks/*/*/*", "BBNM", Immutable, CopyEvidence, DeleteWithTenant, []string{"forks/*/*/*/*"}}
+	DormantEntry      = &Kind{"dormant_entry", "dormant/*/*", "", Immutable, CopyEvidence, DeleteAnytime, nil}
 	NodeRecord        = &Kind{"node_index", "nodes/*/index", "", Register, CopyEvidence, DeleteWithCluster, nil}
 	Attempt           = &Kind{"attempt_record", "attempts/*", "BBAT", Immutable, CopyEvidence, DeleteAged, nil}
 	StopMarker        = &Kind{"stop_marker", "writer-stops/*", "", Replaceable, CopyEvidence, DeleteWithCluster, nil}
@@ -43,5 +44,5 @@ var Kinds = []*Kind{
 	TimeFallback, TimeWitness, FallbackBound, VersionBound, ManifestWitness, OwnershipMarker, AbandonmentMarker,
 	CollectionMarker, NameBinding, FormerName, NameMarker, NameHolder, ReservedName, ForkEntry,
 	NodeRecord, Attempt, StopMarker, MoveMarker, MirrorBranch, MirrorIndex, MirrorData, ClusterRecord, ClusterAnchor, Probe,
-	RecoveryLeftovers,
+	RecoveryLeftovers, DormantEntry,
 }

@@ -27,7 +27,7 @@ func ListRequiredCounts() []string {
 		"files_compared", "recoveries", "fault.triggered", "databases_checked",
 		"sparse.write", "sparse.read", "sparse.crash", "standby.promoted", "layer.merged",
 		"shared.held", "shared.released", "log.relocated", "claim.damaged_backup", "promotion.checked",
-		"mirror.recovered",
+		"mirror.recovered", "dormant.entered", "dormant.claimed",
 	}
 	for _, kind := range []history.Kind{
 		history.Write, history.Read, history.Create, history.Import, history.Export, history.Download, history.Resolve,
@@ -86,6 +86,11 @@ func (r *run) countManifestChange(next *manifest.Manifest) {
 	previous := stored.(*manifest.Manifest)
 	if previous.Standby != "" && previous.Standby == next.Owner.Stream.Node {
 		r.recorder.addCount("standby.promoted")
+	}
+	if next.IsDormant() && !previous.IsDormant() {
+		r.recorder.addCount("dormant.entered")
+	} else if previous.IsDormant() && !next.IsDormant() {
+		r.recorder.addCount("dormant.claimed")
 	}
 	if len(next.Held) > len(previous.Held) {
 		r.recorder.addCount("shared.held")

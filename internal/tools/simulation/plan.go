@@ -80,6 +80,9 @@ func drawPlan(random *rand.Rand) plan {
 	p.settings.Acknowledge = pickOne(random, config.AcknowledgeReplica, config.AcknowledgeReplica,
 		config.AcknowledgeReplica,
 		config.AcknowledgeReplica, config.AcknowledgeStore)
+	if p.settings.GCGrace < time.Hour || p.settings.VerifyInterval < time.Hour {
+		p.settings.DormantAfter = time.Second
+	}
 	return p
 }
 

@@ -73,7 +73,8 @@ func (m *Monitor) recordRetirement(node, directory, retiredDirectory string) {
 		!m.pathExists(node, path.Join(directory, sparseFileName)) {
 		m.unprovedCopies[location{node, retiredDirectory}] = current.Tenant
 	}
-	if owner := current.Owner.Stream.Node; owner != node && m.pathExists(owner, path.Join(directory, sparseFileName)) {
+	if owner := current.Owner.Stream.Node; !current.IsDormant() && owner != node &&
+		m.pathExists(owner, path.Join(directory, sparseFileName)) {
 		m.awaitedOwners[location{node, retiredDirectory}] = sparseOwner{
 			location{owner, directory}, current.Tenant, current.Owner.Epoch,
 		}
