@@ -1,6 +1,7 @@
 package mirror_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -9,7 +10,9 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/control/recovery"
 	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 	"bilberry.dev/bilberry/internal/tools/devcluster"
 )
 
@@ -20,6 +23,88 @@ func (f *fixture) recoverWithOutdatedKeys(prefix string, beforeRecovery func()) 
 	beforeRecovery()
 	f.recoverTarget()
 	f.startRecoveredCluster(1, nil)
+}
+
+// clearHeldName gives the target the manifest that a deletion before format 4 has left.
+func (f *fixture) clearHeldName(id chain.TenantID) {
+	current, err := catalog.ReadVerifiedForSwap(f.t.Context(), f.openTarget(), id)
+	require.NoError(f.t, err)
+	next := current.Manifest.Clone()
+	next.HasHeldName = false
+	f.requireSuccess(catalog.SwapManifest(f.t.Context(), f.openTarget(), current, next))
+}
+
+// createDeletedFork returns a deleted tenant of that name, which has data but no commit of its own.
+func (f *fixture) createDeletedFork(name string) chain.TenantID {
+	id := f.forkTenant("source", name, "")
+	f.requireSuccess(f.admin.DeleteTenant(f.t.Context(), name))
+	return id
+}
+
+// startWithDeletedTenant has the live tenant "source" and a deleted tenant "shop" that has committed.
+func startWithDeletedTenant(t *testing.T) *fixture {
+	f := startFixture(t, devcluster.Options{NodeCount: 1})
+	f.createTenant("source")
+	f.createTenant("shop")
+	f.requireSuccess(f.admin.DeleteTenant(t.Context(), "shop"))
+	return f
+}
+
+func (f *fixture) resolveTargetName(name string) chain.TenantID {
+	id, err := catalog.ResolveName(f.t.Context(), f.openTarget(), name)
+	require.NoError(f.t, err)
+	return id
+}
+
+func (f *fixture) listTargetTenantIDs() (ids []chain.TenantID) {
+	listed, _, err := catalog.ListTenants(f.t.Context(), f.openTarget(), "", 10, true)
+	require.NoError(f.t, err)
+	for _, tenant := range listed {
+		ids = append(ids, tenant.Manifest.Tenant)
+	}
+	return ids
+}
+
+func TestRecoveryKeepsTheNameOfAFormat3TenantWithoutACommit(t *testing.T) {
+	f := startWithDeletedTenant(t)
+	newest := f.createDeletedFork("shop")
+	require.NoError(t, f.Nodes[0].Stop())
+	f.copyObjects(f.listSourceKeys())
+	f.clearHeldName(newest)
+	f.recoverTarget()
+
+	require.Equal(t, newest, f.resolveTargetName("shop"))
+	require.Len(t, f.listTargetTenantIDs(), 3)
+}
+
+func TestRecoveryListsAFormat3TenantWithoutACommitWhoseBindingIsOutdated(t *testing.T) {
+	f := startWithDeletedTenant(t)
+	former := f.createDeletedFork("shop")
+	f.copyObjects(f.listSourceKeys())
+	newest := f.createTenant("shop")
+	require.NoError(t, f.Nodes[0].Stop())
+	f.copyObjectsExcept("name")
+	f.clearHeldName(former)
+	f.recoverTarget()
+
+	require.Equal(t, newest, f.resolveTargetName("shop"))
+	require.Contains(t, f.listTargetTenantIDs(), former)
+}
+
+func TestRecoveryFindsTheNameOfAFormat3TenantWithoutACommitOrABinding(t *testing.T) {
+	f := startWithDeletedTenant(t)
+	f.copyObjects(f.listSourceKeys())
+	newest := f.createDeletedFork("shop")
+	require.NoError(t, f.Nodes[0].Stop())
+	f.copyObjectsExcept("name")
+	f.clearHeldName(newest)
+	require.Equal(t, recovery.StateDeleted, findTenant(f.recoverTarget(), newest).State)
+
+	var violation error
+	if bound := f.resolveTargetName("shop"); bound != newest {
+		violation = fmt.Errorf("the name is bound to the former tenant %s, expected %s", bound, newest)
+	}
+	knownbug.ExpectFailure(t, "t61", "bound to the former tenant", violation)
 }
 
 func TestCopyWithOutdatedNamesUndeletesTheNewestTenantOfAName(t *testing.T) {
@@ -41,11 +126,7 @@ func TestCopyWithOutdatedNamesUndeletesTheNewestTenantOfAName(t *testing.T) {
 			f.requireSuccess(f.admin.DeleteTenant(t.Context(), "shop"))
 			f.recoverWithOutdatedKeys(testCase.outdatedPrefix, func() {
 				if testCase.isFormat3 {
-					current, err := catalog.ReadVerifiedForSwap(t.Context(), f.openTarget(), newest)
-					require.NoError(t, err)
-					next := current.Manifest.Clone()
-					next.HasHeldName = false
-					f.requireSuccess(catalog.SwapManifest(t.Context(), f.openTarget(), current, next))
+					f.clearHeldName(newest)
 				}
 			})
 

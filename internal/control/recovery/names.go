@@ -23,6 +23,20 @@ func hasHeldName(m *manifest.Manifest) bool {
 	return m.HasHeldName || hasCommitted || !m.IsDeleted() && (m.PendingName == nil || m.PendingName.DeletedAt != 0)
 }
 
+// recordHeldName sets HasHeldName if only the copy's binding shows it, as for an import or a fork that was deleted
+// before format 4 without a commit. The manifest keeps that for an attempt that follows the rewrite of the binding.
+func (r *recovery) recordHeldName(ctx context.Context, t *tenant) error {
+	if t.next == nil || !t.next.IsDeleted() || hasHeldName(t.next) {
+		return nil
+	}
+	bound, err := catalog.ResolveName(ctx, r.store, t.name)
+	if failure.IsDamage(err) || failure.CodeOf(err) == failure.TenantNotFound {
+		return nil
+	}
+	t.next.HasHeldName = err == nil && bound == t.id
+	return err
+}
+
 // isPreferredHolder prefers a live tenant even to a newer one, since CreatedAt depends on the clock of one node.
 func isPreferredHolder(m, other *manifest.Manifest) bool {
 	if m.IsDeleted() != other.IsDeleted() {
@@ -34,6 +48,9 @@ func isPreferredHolder(m, other *manifest.Manifest) bool {
 // planNames derives the bindings from the manifests, since a copy has each object as of another time.
 // Of two live tenants of one name the older was deleted, although its manifest does not show that yet.
 func (r *recovery) planNames(ctx context.Context) error {
+	if err := parallel.ForEach(ctx, r.listTenants(), concurrency, r.recordHeldName); err != nil {
+		return err
+	}
 	r.holders = map[string]*tenant{}
 	for _, t := range r.tenants {
 		if t.next == nil || !hasHeldName(t.next) {
