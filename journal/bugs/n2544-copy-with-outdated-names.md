@@ -16,4 +16,4 @@
 
 **Closed** by [the cluster record](../cluster-record.md), which deleted the code and tests above. Nodes accept no outside copy, and `store promote` copies the names of a frozen bucket. `TestPromotionKeepsEveryAcknowledgedWriteAndTheNewestTenantOfAName`.
 
-**Found again** in `cluster recover`, which accepts such a copy and derived names from `held_name` alone. It now also counts a deleted tenant that has committed. One that was deleted before format 4 without any commit equals a refused creation, and has no data. `TestCopyWithOutdatedNamesUndeletesTheNewestTenantOfAName`.
+**Found again** in `cluster recover`, which accepts such a copy and derived names from `held_name` alone. It now also counts a deleted tenant that has committed. One that was deleted before format 4 without any commit equals a refused creation ([t60, t61](t60-t61-recovery-rebinds-a-name.md)). `TestCopyWithOutdatedNamesUndeletesTheNewestTenantOfAName`.

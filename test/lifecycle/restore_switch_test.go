@@ -14,6 +14,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 )
@@ -364,4 +365,29 @@ func TestSwitchCanBeUndoneIfOneDamagedSnapshotHasItsTargetAndTheStateThatItRepla
 			})
 		})
 	}
+}
+
+func TestHistoryExpiresWhileEachSwitchGoesBackBeyondThePreviousOne(t *testing.T) {
+	settings := newSwitchSettings()
+	settings.RewindSwitchBytes, settings.Retention = 1, 3*time.Minute
+	runWithSettings(t, settings, func(f *fixture) {
+		f.createTenant(1)
+		f.commit("CREATE TABLE bulk AS SELECT randomblob(3000) AS content FROM generate_series(1, 40)")
+		const firstTargetTxid chain.Txid = 3
+		for target, count := firstTargetTxid, 0; count < 9; count++ {
+			f.commit("UPDATE bulk SET content = randomblob(3000)")
+			time.Sleep(time.Minute)
+			target = f.rewindToTxid(target).UndoTxid
+		}
+		checkExpiry := func() error {
+			if oldestTxid := f.readManifest().OldestBase().Txid; oldestTxid <= firstTargetTxid {
+				return fmt.Errorf("the generation of txid %d is still stored", oldestTxid)
+			}
+			return nil
+		}
+		knownbug.ExpectFailure(f.t, "t62", "is still stored", checkExpiry())
+
+		time.Sleep(settings.Retention)
+		f.waitUntil(checkExpiry)
+	})
 }
