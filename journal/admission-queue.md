@@ -54,6 +54,6 @@ The same runs had two scenarios that never reach the queue. `Transfers/downloads
 ## Costs
 
 - An overloading tenant's requests take up to 2 s longer, those inside a transaction too, because a request is queued before its body is read. They were refused before, which aborted the transaction.
-- Waiting requests do not count as running, so the rule that moves an overloading tenant sees fewer of them.
+- Waiting requests have no session, so rebalancing [counts them separately](bugs/t20-queue-hides-an-overloading-tenant.md).
 
 **Wrong guess.** The queue was expected to reach 85% in `bench throughput`, because that generator has at most 10,000 requests unanswered. But a node with 20,000 descriptors lets requests hold about 6,250 connections, so the generator never has to wait.

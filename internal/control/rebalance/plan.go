@@ -28,7 +28,7 @@ const (
 	// bytesPerSecondPerLoad is the log rate that weighs as much as one idle tenant.
 	bytesPerSecondPerLoad = 64 << 10
 	// A tenant overloads its node at overloadBytesPerSecond, or with
-	// at least overloadRequestCount running requests and more than it commits in a second.
+	// at least overloadRequestCount running or waiting requests, and more than it commits in a second.
 	overloadBytesPerSecond = 8 << 20
 	overloadRequestCount   = 32
 )

@@ -69,6 +69,8 @@ type Options struct {
 	IsStoreHealthy func() bool
 	// MeasureSyncLatency times an fsync in data_dir.
 	MeasureSyncLatency func() time.Duration
+	// CountWaitingRequests returns the number of SQL requests to tenantName that wait for a CPU.
+	CountWaitingRequests func(tenantName string) int
 	// OnNewFileError is called when the local file system fails the creation of a tenant.
 	OnNewFileError func()
 }

@@ -101,8 +101,11 @@ func (s transferSource) GetBackup() *backup.Tenant  { return s.getBackup() }
 func (s transferSource) GetLog() *nodelog.TenantLog { return s.log }
 func (s transferSource) GetState() lifecycle.State  { return s.executor.GetState() }
 func (s transferSource) IsHydrated() bool           { return s.executor.local.IsHydrated() }
-func (s transferSource) CountRunningSessions() int  { return s.database.countRunningSessions() }
 func (s transferSource) ResumeRequests()            { s.requests.resume() }
+
+func (s transferSource) CountRequests() int {
+	return s.database.countRunningSessions() + s.host.CountWaitingRequests(s.name)
+}
 
 func (s transferSource) PauseRequests() {
 	s.requests.pause()

@@ -121,7 +121,7 @@ func (r *rebalancer) observeNode() rebalance.Observation {
 func (r *rebalancer) describeTenant(tenant Tenant) rebalance.Tenant {
 	current := tenant.GetBackup().Manifest()
 	described := rebalance.Tenant{
-		ID: tenant.ID(), Standby: current.Standby, RequestCount: tenant.CountRunningSessions(),
+		ID: tenant.ID(), Standby: current.Standby, RequestCount: tenant.CountRequests(),
 		IsMovable: isMovable(current, tenant.IsHydrated(), r.service.Clock.Now()),
 	}
 	if !current.IsShared() {

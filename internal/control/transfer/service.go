@@ -105,7 +105,8 @@ type Tenant interface {
 	IsDeleted() bool
 	IsHydrated() bool
 	IsOpen() bool
-	CountRunningSessions() int
+	// CountRequests returns the number of SQL requests that run or wait for a CPU.
+	CountRequests() int
 	// CloseIfIdle closes the database if it has been unused for idleDuration.
 	CloseIfIdle(ctx context.Context, idleDuration time.Duration) error
 	// AllowReads admits SQL sessions while requests are paused. They cannot write, and confirm precedes each response.

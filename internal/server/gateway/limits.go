@@ -44,6 +44,10 @@ type Limits struct {
 	requestRate   int
 	sqlRates      *RateTable[sqlRateKey]
 	auditRates    *RateTable[auditRateKey]
+
+	waitingMutex sync.Mutex
+	// waitingCounts has the requests in admission by the name that they address, which for a fork is not their scope's.
+	waitingCounts map[string]int
 }
 
 type sqlRateKey struct {
@@ -73,6 +77,7 @@ func newLimits(settings config.Config, resources resource.Account, scheduler *ti
 		requestRate:   settings.TenantRequestRate,
 		sqlRates:      NewRateTable[sqlRateKey](settings.TenantRequestRate, settings.TenantRequestRate),
 		auditRates:    NewRateTable[auditRateKey](auditedCallRate, auditedCallBurst),
+		waitingCounts: map[string]int{},
 	}
 }
 
@@ -102,7 +107,24 @@ func (l *Limits) waitForAdmission(c *Call) error {
 		}
 		defer held.Release()
 	}
+	l.addWaitingCount(c.TenantName, 1)
+	defer l.addWaitingCount(c.TenantName, -1)
 	return l.admission.waitForTurn(c.GetContext(), c.GetScope())
+}
+
+func (l *Limits) addWaitingCount(tenantName string, delta int) {
+	l.waitingMutex.Lock()
+	defer l.waitingMutex.Unlock()
+	if l.waitingCounts[tenantName] += delta; l.waitingCounts[tenantName] == 0 {
+		delete(l.waitingCounts, tenantName)
+	}
+}
+
+// CountWaitingRequests returns the number of SQL requests to tenantName that wait for a CPU.
+func (l *Limits) CountWaitingRequests(tenantName string) int {
+	l.waitingMutex.Lock()
+	defer l.waitingMutex.Unlock()
+	return l.waitingCounts[tenantName]
 }
 
 // getCPUShare returns the group in which the large bodies of a tenant are decoded.

@@ -17,6 +17,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/control/config"
+	"bilberry.dev/bilberry/internal/server/auth"
 )
 
 var busyScope, quietScope = Scope{Name: "busy"}, Scope{Name: "quiet"}
@@ -129,6 +130,25 @@ func TestForwardedRequestHoldsMemoryUntilItsClientLeaves(t *testing.T) {
 		cancel()
 		require.Equal(t, failure.RateLimited, failure.CodeOf(<-outcome))
 		require.Zero(t, limits.resources.Memory.GetUsage().Reserved)
+	})
+}
+
+func TestWaitingRequestsAreCountedForTheTenantThatTheyAddress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limits := newBusyLimits(t)
+		forkToken := auth.Identity{TokenID: "token", Grant: auth.Grant{TenantName: "fork", ShareName: "busy"}}
+		addRequests(t, limits.admission, SelectScope(forkToken, "fork"), 1) // No dispatcher runs then.
+		for range 3 {
+			c := newTestCall(t.Context(), "fork", SQLRequestBody)
+			c.Identity = forkToken
+			go func() { assert.NoError(t, limits.admitCall(c)) }()
+		}
+		synctest.Wait()
+		require.Equal(t, 3, limits.CountWaitingRequests("fork"))
+		require.Zero(t, limits.CountWaitingRequests("busy"))
+		limits.admission.startBatch(4)
+		synctest.Wait()
+		require.Empty(t, limits.waitingCounts)
 	})
 }
 

@@ -129,6 +129,7 @@ func (n *node) newTenantOptions(current *runningEpoch) tenant.Options {
 		RecreateManifest: func(ctx context.Context, last *catalog.Verified) error {
 			return n.rebuilder.RecreateInheritedManifest(ctx, &current.Epoch, last)
 		},
+		CountWaitingRequests: n.requestLimits.CountWaitingRequests,
 	}
 }
 

@@ -37,6 +37,7 @@ import (
 	"bilberry.dev/bilberry/internal/server/api"
 	"bilberry.dev/bilberry/internal/server/client"
 	"bilberry.dev/bilberry/internal/server/console"
+	"bilberry.dev/bilberry/internal/server/gateway"
 	"bilberry.dev/bilberry/internal/server/metrics"
 	"bilberry.dev/bilberry/internal/store/blockcache"
 	"bilberry.dev/bilberry/internal/store/catalog"
@@ -84,6 +85,8 @@ type node struct {
 	faults       *faults.Monitor
 	rebuilder    *storeloss.Rebuilder
 	repeatedStop <-chan struct{}
+	// requestLimits is set before the first epoch starts.
+	requestLimits *gateway.Limits
 
 	current atomic.Pointer[runningEpoch]
 	// lastTenants is the latest Manager, even if it is closed.
@@ -281,6 +284,7 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 		Console:      console.NewHandler(console.Options{API: serveAPI, AdminToken: n.config.AdminToken, ClusterSecret: n.config.ClusterSecret}),
 	})
 	defer publicHandler.Close()
+	n.requestLimits = publicHandler.Gateway.Limits
 	closer := &connectionCloser{Handler: n.addPeerRoutes(publicHandler)}
 	server := &http.Server{
 		Handler: closer, MaxHeaderBytes: maxHeaderBytes,
