@@ -3,6 +3,7 @@ package httpmux
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -72,6 +73,14 @@ func (f *fixture) fetchBody(ctx context.Context, body string, count int) (string
 	return string(content), err
 }
 
+// abandonResponse closes a response that has unread frames.
+func (f *fixture) abandonResponse(ctx context.Context, body string) {
+	if response, err := f.post(ctx, body, 4*MaxBodyBytes/len(body)); err == nil {
+		time.Sleep(time.Millisecond) // The frames arrive before simulated time advances.
+		_ = response.Body.Close()
+	}
+}
+
 func TestUnreadResponseDelaysNoOtherRequest(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		unread, err := f.post(t.Context(), "x", 100*MaxBodyBytes)
@@ -92,6 +101,48 @@ func TestUnreadResponseDelaysNoOtherRequest(t *testing.T) {
 		require.NoError(t, unread.Body.Close())
 		synctest.Wait()
 		require.Zero(t, f.runningCount.Load())
+	})
+}
+
+// Requests reuse each other's channels and buffers.
+func TestResponseReachesOnlyItsRequestDespiteCancellationsAndALostPeer(t *testing.T) {
+	const callerCount, requestCount, lastRequestIndex = 6, 72, 60
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		var callers sync.WaitGroup
+		var completedCount atomic.Int64
+		var isPeerLost atomic.Bool
+		for caller := range callerCount {
+			callers.Go(func() {
+				for index := range requestCount {
+					if caller == 0 && index == lastRequestIndex {
+						isPeerLost.Store(true)
+						assert.NoError(t, f.serverEnd.Close())
+					}
+					// The bodies and responses lie on both sides of frameMemory, of a frame and of the window.
+					body := strings.Repeat(fmt.Sprintf("<%02d.%03d>", caller, index), []int{1, 500, 8000}[index%3])
+					count, isCancelled := []int{1, 2, 1, 12, 1}[index%5], index%4 == 0
+					if count > windowFrameCount && !isCancelled {
+						f.abandonResponse(t.Context(), body)
+					}
+					ctx, cancel := context.WithCancel(t.Context())
+					if isCancelled {
+						go cancel()
+					}
+					content, err := f.fetchBody(ctx, body, count)
+					cancel()
+					expected := strings.Repeat(body, count)
+					if err == nil {
+						completedCount.Add(1)
+						assert.Len(t, content, len(expected))
+					} else if !isCancelled && !isPeerLost.Load() {
+						assert.NoError(t, err)
+					}
+					assert.True(t, strings.HasPrefix(expected, content), "request %s got other data", body[:8])
+				}
+			})
+		}
+		callers.Wait()
+		require.GreaterOrEqual(t, completedCount.Load(), int64(lastRequestIndex*3/4))
 	})
 }
 

@@ -19,7 +19,8 @@ import (
 )
 
 func loadDocument(t *testing.T) *openapi3.T {
-	document, err := openapi3.NewLoader().LoadFromFile("openapi.yaml")
+	_, served := apitest.StartCluster(t, 1).Nodes[0].SendRequest("", "GET /v1/openapi.yaml", "")
+	document, err := openapi3.NewLoader().LoadFromData([]byte(served))
 	require.NoError(t, err)
 	require.NoError(t, document.Validate(t.Context()))
 	return document
