@@ -2,7 +2,7 @@
 
 **Found by.** The overload scenarios.
 
-**Symptom.** Seven [scenarios](../overload-scenarios.md) miss their limits for a quiet tenant's latency or lag. No neighbour gets an error in them.
+**Symptom.** Seven [scenarios](../overload-scenarios.md) miss their limits for a quiet tenant's latency or lag, and so does `ShortRequests`. No neighbour gets an error in them.
 
 **Cause.** There are several. One is that SQLite cannot be suspended inside an instruction, and only each tenant's long statements are bounded, not their sum on a node.
 

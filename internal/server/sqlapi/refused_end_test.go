@@ -8,12 +8,16 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/server/api/apitest"
 	"bilberry.dev/bilberry/internal/server/gateway"
+	"bilberry.dev/bilberry/internal/sqlite/engine"
+	"bilberry.dev/bilberry/internal/sqlite/engine/enginetest"
+	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 )
 
 const pipelineFormat = `{"baton":%q,"requests":[{"type":"execute","stmt":{"sql":%q}},{"type":"get_autocommit"}]}`
@@ -153,4 +157,19 @@ func TestWritesDoNotJoinATransactionWhoseLargeEndWasRefused(t *testing.T) {
 			stream.requireAborted()
 		})
 	}
+}
+
+func TestRefusedRollbackReleasesTheWriteLock(t *testing.T) {
+	node := apitest.StartCluster(t, 1, "max_tenant_requests=1").Nodes[0]
+	limits := engine.Limits{TransactionTimeout: time.Hour, QueryTimeout: 2 * time.Second}
+	require.NoError(t, apitest.GetError(node.AddTenant("shop", enginetest.Options{Limits: limits})))
+	holder, writer := &testStream{t: t, entry: node}, &testStream{t: t, entry: node}
+	require.Empty(t, holder.executeSQL("BEGIN IMMEDIATE"))
+	apitest.WaitUntilUsed(t, node.Handler.Gateway.Limits.SQLRequests, 0)
+	holder.refuseSQL("ROLLBACK")
+	var violation error
+	if code := writer.executeSQL("CREATE TABLE t (x)"); code != "" {
+		violation = fmt.Errorf("a write on another stream failed with %s", code)
+	}
+	knownbug.ExpectFailure(t, "t21", "failed with SQLITE_BUSY", violation)
 }
