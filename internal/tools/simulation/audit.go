@@ -103,17 +103,16 @@ func (a actor) checkParentLinks(name string) {
 
 // hasExpectedParent reports whether generation names the last of earlier, at its own base txid. After an accepted loss
 // it names the last surviving txid instead, and the generations that start above that txid must be superseded.
+// A rewind names the last generation that starts by its target.
 func hasExpectedParent(generation adminapi.Generation, earlier []adminapi.Generation) bool {
 	parent := generation.Parent
 	if parent == nil || parent.Txid > generation.BaseTxid ||
 		(parent.Txid < generation.BaseTxid) != (generation.Reason == manifest.ReasonAcceptedLoss || generation.Reason == manifest.ReasonRewind) {
 		return false
 	}
-	if generation.Reason == manifest.ReasonRewind {
-		// It names any generation that holds its target, and that must not expire first.
-		return earlier[0].BaseTxid <= parent.Txid && !slices.ContainsFunc(earlier, func(other adminapi.Generation) bool {
-			return other.ID == parent.Generation && other.BaseTxid > parent.Txid
-		})
+	isRewind := generation.Reason == manifest.ReasonRewind
+	if isRewind && earlier[0].BaseTxid > parent.Txid {
+		return false // Its target has expired first.
 	}
 	for index, candidate := range slices.Backward(earlier) {
 		// A recovery inserts its generation after the links were made, and it may outlast the one that they name.
@@ -126,7 +125,7 @@ func hasExpectedParent(generation adminapi.Generation, earlier []adminapi.Genera
 		if candidate.BaseTxid <= parent.Txid {
 			return candidate.ID == parent.Generation
 		}
-		if !candidate.Superseded {
+		if !candidate.Superseded && !isRewind {
 			return false
 		}
 	}

@@ -41,10 +41,11 @@ func (t *tenant) deriveParent(event *history.Event, index int) history.Parent {
 	case index > 0 && generations[index].Reason == reasonRewind:
 		// It names its target, in the generation that held that txid then.
 		claimed := generations[index].Parent
-		if slices.ContainsFunc(generations[:index], func(earlier history.Generation) bool {
-			return earlier.ID == claimed.Generation && earlier.BaseTxid <= claimed.Txid && claimed.Txid < generations[index].BaseTxid
-		}) {
-			return history.Parent{Tenant: t.name, Generation: claimed.Generation, Txid: claimed.Txid}
+		for _, earlier := range slices.Backward(generations[:index]) {
+			isInserted := earlier.Reason == reasonRecovery && earlier.ID != claimed.Generation
+			if !isInserted && earlier.BaseTxid <= claimed.Txid && claimed.Txid < generations[index].BaseTxid {
+				return history.Parent{Tenant: t.name, Generation: earlier.ID, Txid: claimed.Txid}
+			}
 		}
 		return history.Parent{Tenant: t.name}
 	case index > 0:

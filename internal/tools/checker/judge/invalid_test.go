@@ -336,6 +336,12 @@ var invalidHistories = map[Check]map[string]func(*fixture){
 	},
 	CheckParentLink: {
 		"a generation has no parent": func(f *fixture) { f.addGenerations("shop", rootGeneration, history.Generation{ID: "g2", BaseTxid: 2}) },
+		"a rewind names a generation that ends before its target": func(f *fixture) {
+			root := history.Parent{Tenant: "shop", Generation: rootGeneration.ID, Txid: 1}
+			target := history.Parent{Tenant: "shop", Generation: rootGeneration.ID, Txid: 2}
+			f.addGenerations("shop", rootGeneration, history.Generation{ID: "g2", BaseTxid: 1, Parent: root},
+				history.Generation{ID: "g3", Reason: "rewind", BaseTxid: 3, Parent: target})
+		},
 		"a fork names an absent generation": func(f *fixture) {
 			f.addFork(2)
 			f.addGenerations("shop", rootGeneration)
