@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -215,10 +216,14 @@ func TestUndoPointOfASharedForkRestoresDespiteADamagedUnindexedPack(t *testing.T
 		// On any node a damaged pack precedes the fork's first one, and the stored index covers neither.
 		f.refuseUploads(indexKeys...)
 		for _, machine := range f.Machines {
+			prefix := "streams/" + machine.ID + "/1/packs/"
+			earlierKeys := f.listKeysWithPrefix(prefix)
 			f.requireSuccess(f.admin.ExecuteSQL(f.ctx, "on-"+machine.ID, "CREATE TABLE items (value)"))
 			time.Sleep(400 * time.Millisecond)
-			keys := f.listKeysWithPrefix("streams/" + machine.ID + "/1/packs/")
-			f.damageObjects(emulator.DamageTruncate, keys[len(keys)-1])
+			// The last pack may have no frame, and then no restore needs it.
+			f.damageObjects(emulator.DamageTruncate, slices.DeleteFunc(f.listKeysWithPrefix(prefix), func(key string) bool {
+				return slices.Contains(earlierKeys, key)
+			})...)
 		}
 		fork := f.createFork(name, "copy", "48h")
 		time.Sleep(2 * time.Second)
