@@ -141,6 +141,35 @@ func (m *mathState) isAccessedBy(action sqlite3.AuthorizerActionCode, first, sec
 	}
 }
 
+// inspectBytecode sets usesMathTable if the current statement, or one of its triggers, reads a b-tree of such a table.
+// The authorizer is not told of a table whose only used columns are those of USING or NATURAL JOIN.
+func (e *execution) inspectBytecode() error {
+	c := e.session.connection
+	statement := c.current
+	if statement.usesMathTable || statement.isBytecodeInspected ||
+		statement.keyword == keywordPragma || statement.keyword == keywordExplain {
+		return nil
+	}
+	isMathTree := map[string]bool{} // by root page
+	err := c.visitRows("SELECT rootpage, tbl_name FROM main.sqlite_schema WHERE rootpage > 0", func(row []string) error {
+		isMathTree[row[0]] = c.math.tables[foldName(row[1])]
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	sql := skipSeparators(e.statement.SQL[:len(e.statement.SQL)-len(e.tail)])
+	err = c.visitRows("EXPLAIN "+sql, func(instruction []string) error {
+		opcode, rootPage, isMain := instruction[1], instruction[3], instruction[4] == "0"
+		if (opcode == "OpenRead" || opcode == "ReopenIdx") && isMain && isMathTree[rootPage] {
+			statement.usesMathTable = true
+		}
+		return nil
+	})
+	statement.isBytecodeInspected = err == nil
+	return err
+}
+
 // guardLegacyIndexes precedes the run of the current statement, which holds the write lock if it needs that.
 func (e *execution) guardLegacyIndexes(ctx context.Context) error {
 	s, c := e.session, e.session.connection
@@ -150,12 +179,17 @@ func (e *execution) guardLegacyIndexes(ctx context.Context) error {
 	if e.effect == EffectRollbackTo {
 		c.math.hasRebuiltIndexes = false
 	}
-	// The schema may have changed since the compilation. DROP and REINDEX are the remedies for a failed rebuild.
-	mayUseIndex := c.current.usesMathTable || c.hasOutdatedStatements && c.current.keyword != keywordVacuum
+	// DROP and REINDEX are the remedies for a failed rebuild.
 	verb := findVerb(e.statement.SQL)
-	if !mayUseIndex || c.math.hasRebuiltIndexes || isWord(verb, "drop") || isWord(verb, "reindex") ||
-		e.effect != EffectRead && e.effect != EffectWrite {
+	if c.math.hasRebuiltIndexes || isWord(verb, "drop") || isWord(verb, "reindex") ||
+		c.current.keyword == keywordVacuum || e.effect != EffectRead && e.effect != EffectWrite {
 		return nil
+	}
+	// The schema may have changed since the compilation.
+	if !c.hasOutdatedStatements {
+		if err := e.inspectBytecode(); err != nil || !c.current.usesMathTable {
+			return err
+		}
 	}
 	if isIntact, err := s.awaitLegacyIndexCheck(ctx); isIntact || err != nil {
 		return err

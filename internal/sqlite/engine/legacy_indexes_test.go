@@ -35,6 +35,15 @@ var otherProcessorIndexes = map[string]struct{ definition, query string }{
 		"ALTER TABLE points ADD y AS (exp(x)); CREATE INDEX by_exp ON points(y); CREATE VIEW v AS SELECT y FROM points",
 		"SELECT count(*) FROM v WHERE y = exp(9)",
 	},
+	"virtual column in USING": {
+		"ALTER TABLE points ADD y AS (exp(x)); CREATE INDEX by_exp ON points(y)",
+		"SELECT count(*) FROM points JOIN (SELECT exp(9) AS y) USING (y)",
+	},
+	"virtual column in the natural join of a view": {
+		`ALTER TABLE points ADD y AS (exp(x)); CREATE INDEX by_exp ON points(y);
+			CREATE VIEW v AS SELECT 1 FROM points NATURAL JOIN (SELECT exp(9) AS y)`,
+		"SELECT count(*) FROM v",
+	},
 	"unique column without rowids": {
 		`DROP TABLE points; CREATE TABLE Points(x PRIMARY KEY, y AS (exp(x)) UNIQUE) WITHOUT ROWID;
 			INSERT INTO points SELECT value FROM generate_series(1, 200)`,
@@ -101,7 +110,23 @@ func TestWriteRebuildsAnIndexOfAnotherProcessor(t *testing.T) {
 			requireValue(t, session, "PRAGMA integrity_check", "ok")
 			requireValue(t, session, "SELECT count(*) FROM points", 100)
 			requireValue(t, session, test.query, 1)
-			require.Contains(t, executeAll(t, session, "EXPLAIN QUERY PLAN "+test.query).Values[0][3], "INDEX", name)
+			plan := executeAll(t, session, "EXPLAIN QUERY PLAN "+test.query).Values
+			require.Regexp(t, "USING (COVERING )?INDEX", fmt.Sprint(plan), name)
+		}
+	}
+}
+
+func TestWriteToAnotherTableReadsNoIndexOfAnotherProcessor(t *testing.T) {
+	for name, test := range otherProcessorIndexes {
+		for _, script := range []string{
+			"INSERT INTO other " + test.query + "; SELECT 1",
+			"DROP TABLE other; CREATE TABLE other AS " + test.query,
+			"CREATE TABLE events(x); CREATE TRIGGER copy AFTER INSERT ON events BEGIN INSERT INTO other " + test.query +
+				"; END; INSERT INTO events VALUES (1)",
+		} {
+			session := openBeforeUpgrade(t, createOnOtherProcessor(t, test.definition)).OpenSession(t)
+			require.NoError(t, session.ExecuteScript(t.Context(), script), "%s: %s", name, script)
+			require.EqualValues(t, 1, executeAll(t, session, "SELECT * FROM other").Values[0][0], "%s: %s", name, script)
 		}
 	}
 }

@@ -27,6 +27,8 @@ type preparedStatement struct {
 
 	callsMathFunction, isFullReindex bool // determined only for schema statements
 
+	isBytecodeInspected bool // for usesMathTable
+
 	// Recorded by the authorizer.
 	writesMain, writesTemp     bool
 	readsMain, checksIntegrity bool
