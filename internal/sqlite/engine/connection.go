@@ -51,6 +51,7 @@ type connection struct {
 	mayDeferForeignKeys     bool  // defer_foreign_keys may be on, or was in the current transaction
 	hasChangedSchema        bool  // in the current transaction
 	hasSuspendedForeignKeys bool  // for the current statement
+	hasForcedForeignKeys    bool  // for the current statement
 	hasPendingEnforcement   bool  // foreign keys are turned on when the transaction ends
 	commitError             error // if not nil, it fails a commit by the current statement
 }

@@ -113,6 +113,8 @@ func (e *execution) execute(ctx context.Context) error {
 	}
 	if _, isDrop := parseDroppedTable(e.statement.SQL); isDrop {
 		s.connection.suspendForeignKeys()
+	} else if keyword == keywordSchema && isReplacementRename(e.statement.SQL) {
+		s.connection.forceForeignKeys()
 	}
 	if err := e.prepare(keyword); err != nil {
 		return err

@@ -62,6 +62,10 @@ func (s *Session) applyEnforcement(isEnforced bool) {
 // settleForeignKeys follows each statement.
 func (c *connection) settleForeignKeys() {
 	c.resumeForeignKeys()
+	if c.hasForcedForeignKeys {
+		c.hasForcedForeignKeys = false
+		c.setForeignKeys(false)
+	}
 	if c.hasPendingEnforcement && c.sqlite.GetAutocommit() {
 		c.hasPendingEnforcement = false
 		c.setForeignKeys(true)
@@ -77,6 +81,13 @@ func (c *connection) setForeignKeys(isEnforced bool) {
 func (c *connection) suspendForeignKeys() {
 	c.hasSuspendedForeignKeys, _ = c.sqlite.Config(sqlite3.DBCONFIG_ENABLE_FKEY)
 	c.setForeignKeys(false)
+}
+
+// forceForeignKeys turns enforcement on until settleForeignKeys.
+func (c *connection) forceForeignKeys() {
+	wasEnforced, _ := c.sqlite.Config(sqlite3.DBCONFIG_ENABLE_FKEY)
+	c.hasForcedForeignKeys = !wasEnforced
+	c.setForeignKeys(true)
 }
 
 func (c *connection) resumeForeignKeys() {

@@ -181,6 +181,25 @@ func TestNoCommitOfARebuildOnSeparateStreamsHasAnOrphan(t *testing.T) {
 	requireValue(t, session, "SELECT count(*) FROM child", 0)
 }
 
+func TestChildrenFollowALegacyRenameOfTheReplacement(t *testing.T) {
+	const rename = "ALTER TABLE New_Items RENAME TO items"
+	for _, script := range []string{rename, "BEGIN;" + rename + "; COMMIT"} {
+		fixture, session := openWithTable(t, engine.Limits{})
+		executeAll(t, fixture.OpenSession(t), "PRAGMA foreign_keys=OFF")
+		require.NoError(t, session.ExecuteScript(t.Context(),
+			createChild+copyParent+"CREATE VIEW v AS SELECT * FROM items; DROP TABLE items"))
+		executeAll(t, session, "PRAGMA foreign_keys=OFF")
+		requireErrorCode(t, session, rename, "SQLITE_ERROR") // The view needs legacy_alter_table.
+		requireValue(t, session, "PRAGMA foreign_keys", 0)
+		require.NoError(t, session.ExecuteScript(t.Context(), "PRAGMA legacy_alter_table=ON;"+script))
+		require.Empty(t, executeAll(t, session, "PRAGMA foreign_key_check").Values, script)
+		requireValue(t, session, "PRAGMA foreign_keys", 0)
+
+		executeAll(t, session, "ALTER TABLE items RENAME TO old_items")
+		requireValue(t, session, `SELECT "table" FROM pragma_foreign_key_list('child')`, "items")
+	}
+}
+
 func TestAbandonedRebuildKeepsItsReplacement(t *testing.T) {
 	fixture, session := openWithTable(t, engine.Limits{})
 	executeAll(t, fixture.OpenSession(t), "PRAGMA foreign_keys=OFF")

@@ -54,8 +54,9 @@ func (e *execution) checkParentDrop(table string) error {
 	if key == nil || err != nil {
 		return err
 	}
+	names := getReplacementNames(table)
 	replacements, err := c.queryInternal(`SELECT name FROM main.sqlite_schema WHERE type = 'table' AND rootpage > 0
-		AND name COLLATE NOCASE IN (` + sqlite3.Quote("new_"+table) + "," + sqlite3.Quote("__new_"+table) + ")")
+		AND name COLLATE NOCASE IN (` + sqlite3.Quote(names[0]) + "," + sqlite3.Quote(names[1]) + ")")
 	if err != nil {
 		return err
 	}
@@ -64,6 +65,16 @@ func (e *execution) checkParentDrop(table string) error {
 	}
 	e.beforeCommit = func() error { return s.moveChildren(table, replacements[0][0]) }
 	return e.beginImplicitTransaction()
+}
+
+// getReplacementNames returns the names that migration tools give to the table that will replace table.
+func getReplacementNames(table string) []string { return []string{"new_" + table, "__new_" + table} }
+
+// isReplacementRename reports whether sql ends a rebuild. Such a statement needs foreign keys on: otherwise,
+// under legacy_alter_table, the references that moveChildren has written would keep the replacement's name.
+func isReplacementRename(sql string) bool {
+	oldName, newName, isRename := parseRenamedTable(sql)
+	return isRename && slices.Contains(getReplacementNames(foldName(newName)), foldName(oldName))
 }
 
 // findReferencingKey returns a foreign key by which a row of another table refers to a row of table, or nil.
