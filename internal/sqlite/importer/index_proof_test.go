@@ -126,6 +126,12 @@ func TestIndexThatBreaksItsDefinitionIsNotProved(t *testing.T) {
 	}
 }
 
+func TestRepeatedNullInAUniqueNotNullColumnIsRefused(t *testing.T) {
+	path := createFile(t, `CREATE TABLE t(a UNIQUE); INSERT INTO t VALUES (NULL), (NULL); PRAGMA writable_schema=ON;
+		UPDATE sqlite_schema SET sql = 'CREATE TABLE t(a NOT NULL UNIQUE)' WHERE name = 't'`)
+	require.False(t, requireSameVerdict(t, path, "two NULL values"))
+}
+
 func TestFastChecksAgreeWithSQLiteOnDamagedFiles(t *testing.T) {
 	for name, schema := range provableSchemas {
 		t.Run(name, func(t *testing.T) {

@@ -94,16 +94,19 @@ func runFastChecks(c *connection) (problems, violations []string, err error) {
 	if problems, violations, err = runCheck(c, "quick_check"); err != nil || len(problems) > 0 {
 		return problems, violations, err
 	}
+	if len(violations) > 0 {
+		// The proof lets NULL repeat in a unique index, which SQLite does not if the column is NOT NULL.
+		return runCheck(c, "integrity_check")
+	}
 	_, err = waitForProofs()
 	for _, proof := range proofs {
 		if err != nil || len(problems) > 0 {
 			break
 		}
 		if !proof.isProved() {
-			var tableViolations []string
-			problems, tableViolations, err = readMessages(c, "integrity_check("+sqlite3.Quote(proof.name)+")")
+			problems, violations, err = readMessages(c, "integrity_check("+sqlite3.Quote(proof.name)+")")
 			// The check of one table takes no limit of messages, so violations may have hidden damage.
-			if len(tableViolations) > 0 {
+			if len(violations) > 0 {
 				return runCheck(c, "integrity_check")
 			}
 		}
