@@ -82,6 +82,7 @@ func checkRebuild(t *testing.T, database, otherDatabase *sql.DB) {
 		for _, pool := range step.refusingPools {
 			_, err = pool.ExecContext(t.Context(), "DROP TABLE parent")
 			require.ErrorContains(t, err, "FOREIGN KEY constraint failed")
+			require.Regexp(t, "refer to the dropped table|have lost their parents", err.Error())
 		}
 		require.Equal(t, 1, queryInteger(t, database, "SELECT count(*) FROM child"))
 		require.Zero(t, queryInteger(t, database, "SELECT count(*) FROM pragma_foreign_key_check"))

@@ -13,7 +13,11 @@ const createChild = `CREATE TABLE child(parent REFERENCES Items ON DELETE CASCAD
 
 const copyParent = `CREATE TABLE new_items(id INTEGER PRIMARY KEY, value NOT NULL); INSERT INTO new_items SELECT * FROM items;`
 
-const rebuildParent = copyParent + `DROP TABLE items; ALTER TABLE new_items RENAME TO items;`
+// announcedRebuild has the table name that a rebuild needs if its pragma came from another session.
+const announcedRebuild = copyParent + `DROP TABLE items; ALTER TABLE new_items RENAME TO items;`
+
+const rebuildParent = `CREATE TABLE rebuilt(id INTEGER PRIMARY KEY, value NOT NULL);
+	INSERT INTO rebuilt SELECT * FROM items; DROP TABLE items; ALTER TABLE rebuilt RENAME TO items;`
 
 func TestForeignKeysTurnOffAtOnceAndOnAfterTheTransaction(t *testing.T) {
 	_, session := openWithTable(t, engine.Limits{})
@@ -63,6 +67,7 @@ func TestMigrationsKeepChildRows(t *testing.T) {
 func TestDropOfReferencedRowsIsRefused(t *testing.T) {
 	for _, action := range []string{"CASCADE", "SET NULL", "SET DEFAULT", "RESTRICT", "NO ACTION"} {
 		for _, script := range []string{
+			announcedRebuild,
 			"DROP TABLE items", rebuildParent, "BEGIN; /**/ drop table if exists main.[ITEMS]; COMMIT", "SAVEPOINT s; DROP TABLE items; RELEASE s",
 			"BEGIN; ALTER TABLE items RENAME TO old; CREATE TABLE items AS SELECT * FROM old; DROP TABLE old; COMMIT",
 			"BEGIN; DROP TABLE items; ALTER TABLE child RENAME TO renamed; COMMIT",
@@ -115,7 +120,7 @@ func TestUnusedPragmaOfAnotherSessionAllowsARebuild(t *testing.T) {
 			require.NoError(t, other.ExecuteScript(t.Context(), test.script))
 			other.Close()
 			requireErrorCode(t, session, "INSERT INTO child VALUES (7)", "SQLITE_CONSTRAINT")
-			err = session.ExecuteScript(t.Context(), rebuildParent)
+			err = session.ExecuteScript(t.Context(), announcedRebuild)
 			require.Equal(t, test.isAllowed, err == nil, "error: %v", err)
 			requireValue(t, session, "SELECT count(*) FROM child JOIN items ON id = parent", 1)
 		})
@@ -129,7 +134,7 @@ func TestPragmaOfAnotherClientDoesNotInterruptARebuild(t *testing.T) {
 	application := fixture.OpenSession(t)
 	application.SetClientID("application")
 	executeAll(t, application, "PRAGMA foreign_keys=ON")
-	require.NoError(t, session.ExecuteScript(t.Context(), rebuildParent))
+	require.NoError(t, session.ExecuteScript(t.Context(), announcedRebuild))
 }
 
 func TestUnusedPragmaOfAnotherSessionAddsNoOrphan(t *testing.T) {
