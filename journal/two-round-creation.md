@@ -28,7 +28,21 @@ A new tenant also searched for a time record that it cannot have, in five reads.
 
 **A torn copy 1** now means "not created", for manifests and bindings only, and only if its bytes are a prefix of a first revision.
 
-**A pin without its witness** can be rolled back. `pending_name` stays until the witness has it, and any owner of the fork repeats it. A fork of a deleted source, or within 12 h of its point's expiry, takes the old path. A margin of 24 h would have sent every fork of a shared fork there. Imports keep it too, since they hold data of their own.
+**A pin without its witness** can be rolled back. `pending_name` stays until the witness has it, and any owner of the fork repeats it. The source [does so too](bugs/t40-expiry-after-pin-rollback.md) before an expiry, since the fork may have no owner. A fork of a deleted source, or within 12 h of its point's expiry, takes the old path. A margin of 24 h would have sent every fork of a shared fork there. Imports keep it too, since they hold data of their own.
+
+## A name that is lost before its holder is stored
+
+This falls under assumption A5. Until the holder is stored, the two copies of the binding are all the objects of the name, and the owner and the directory are the nodes that hold it.
+
+| | Healthy store | Faulty store |
+|-|-|-|
+| Node A | Logs the attachment, writes the manifest, saves its version, sends both copies of the binding | The same |
+| The store | Receives neither copy | Stores both; A registers the name and replies |
+| Every node | Crashes, before the stream index has the tenant | The same, and the store then loses both copies |
+| Node B | Finds no binding, holder or directory entry, and binds the name | The same |
+| A, restarted | Finds a pending name, no transaction, and a live rival | The same |
+
+The disks and the bucket are equal in both. In the first, the name must be free, and A's tenant must not stay for ever. So in the second, an acknowledged tenant is deleted. It has no data of its own, keeps its retention, and restores by `id:ID`; one with a commit is displaced instead. `test/lifecycle/names_lost_binding_test.go` runs both cases. The `name_bound` entry below would only turn the deletion into a displacement, because B decides before A's log is recovered.
 
 ## Not done
 

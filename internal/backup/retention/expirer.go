@@ -157,6 +157,9 @@ func (e *Expirer) attemptHistoryExpiry(ctx context.Context) error {
 	if expiry == nil {
 		return e.Committer.Update(ctx, applyExpiry)
 	}
+	if err := e.restoreMissingPins(ctx); err != nil {
+		return err
+	}
 	// The removal of its parents makes this snapshot the only path to its generation.
 	if err := verify.CheckSnapshot(ctx, store, expiry.Oldest); err != nil {
 		return err
@@ -174,6 +177,24 @@ func (e *Expirer) attemptHistoryExpiry(ctx context.Context) error {
 			return err
 		}
 		return e.Committer.Update(ctx, applyExpiry)
+	})
+}
+
+// restoreMissingPins precedes the removal of generations. A fork is acknowledged before the witness has its pin, so a
+// rollback of both manifest copies can drop that pin unnoticed, while the fork has no owner that would repeat it.
+func (e *Expirer) restoreMissingPins(ctx context.Context) error {
+	missing, err := catalog.FindMissingPins(ctx, e.Tenant.Store, e.Committer.Manifest())
+	if err != nil || len(missing) == 0 {
+		return err
+	}
+	return e.Committer.Update(ctx, func(m *manifest.Manifest) error {
+		for _, pin := range missing {
+			if !m.IsBeforeHistory(pin.Txid) && !m.HasPin(pin.Fork, pin.Txid) {
+				pin.CreatedAt = e.Tenant.Clock.Now()
+				m.Pins = append(m.Pins, pin)
+			}
+		}
+		return nil
 	})
 }
 
@@ -265,7 +286,10 @@ func (e *Expirer) ExpireTenant(ctx context.Context) error {
 	if isDue, err := e.deletionTimer.ConfirmElapsed(ctx, e.Committer.ReadUncertainTimes, e.Tenant.FindCutoff, planned.DeletedAt, period); !isDue {
 		return err
 	}
-	trial := planned.Clone()
+	if err := e.restoreMissingPins(ctx); err != nil {
+		return err
+	}
+	trial := e.Committer.Manifest().Clone()
 	if err := e.markExpired(ctx, trial, e.Tenant.Clock.Now()); err != nil {
 		return err
 	}

@@ -18,10 +18,13 @@ import (
 )
 
 // A fork entry is an object under the id of a fork's source, from the fork's creation to the expiry
-// of its backup. It only makes the fork a candidate of a listing: the fork's manifest decides.
+// of its backup. It only makes the fork a candidate of a listing or of a missing pin: the fork's manifest decides.
 
 // entryHedgeDelay keeps a slow write of an entry within the two writes of the manifest, beside which it runs.
 const entryHedgeDelay = 150 * time.Millisecond
+
+// forkBatchSize bounds the manifests that FindMissingPins holds in memory.
+const forkBatchSize = 256
 
 func formatForkPrefix(source chain.TenantID) string { return layout.ForkEntry.FormatKey(source) }
 
@@ -80,8 +83,7 @@ func ListForks(
 			nextCursor = cursor
 			break
 		}
-		var id chain.TenantID
-		if id.UnmarshalText([]byte(path.Base(object.Key))) == nil {
+		if id, isValid := parseForkID(object.Key); isValid {
 			ids, keys[id], cursor = append(ids, id), object.Key, suffix
 		}
 	}
@@ -99,4 +101,43 @@ func ListForks(
 		_ = deletion.Delete(ctx, store, proof.New(layout.DeleteWithTenant, obsoleteKeys...))
 	}
 	return slices.DeleteFunc(forks, (*manifest.Manifest).IsDeleted), nextCursor, err
+}
+
+func parseForkID(entryKey string) (id chain.TenantID, isValid bool) {
+	err := id.UnmarshalText([]byte(path.Base(entryKey)))
+	return id, err == nil
+}
+
+// FindMissingPins returns a pin for each listed fork that depends on source and has no pin in it.
+// It omits a fork whose manifest is absent or damaged.
+func FindMissingPins(ctx context.Context, store objectstore.Store, source *manifest.Manifest) ([]manifest.Pin, error) {
+	isPinned := map[chain.TenantID]bool{}
+	for _, pin := range source.Pins {
+		isPinned[pin.Fork] = true
+	}
+	var ids []chain.TenantID
+	for object, err := range store.List(ctx, formatForkPrefix(source.Tenant), "") {
+		if err != nil {
+			return nil, fmt.Errorf("list the forks of tenant %s: %w", source.Tenant, err)
+		}
+		if id, isValid := parseForkID(object.Key); isValid && !isPinned[id] {
+			ids = append(ids, id)
+		}
+	}
+	var missing []manifest.Pin
+	for batch := range slices.Chunk(ids, forkBatchSize) {
+		forks, err := readManifests(ctx, store, batch)
+		if err != nil {
+			return nil, fmt.Errorf("read the forks of tenant %s: %w", source.Tenant, err)
+		}
+		for _, fork := range forks {
+			if fork.DependsOnSource() {
+				first := fork.Generations[0]
+				missing = append(missing, manifest.Pin{
+					Fork: fork.Tenant, Txid: first.Parent.Txid, IsShared: first.IsShared, IsForkCreated: true,
+				})
+			}
+		}
+	}
+	return missing, nil
 }
