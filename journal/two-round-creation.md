@@ -60,4 +60,4 @@ One local burst of 500 forks on 10 nodes had no error and took 8 s, while other 
 ## Wrong guesses
 
 - The first test of the lost copy passed without the check, because a hedged write let the loser bind early.
-- A move waits for the end of its tenant's creation. The rebalancer's move could wait beside the creator's, and one is then refused, so rebalancing now skips such a tenant.
+- A move waits for the end of its tenant's creation. The rebalancer's move could wait beside the creator's, and one is then refused, so rebalancing now skips such a tenant. That only [narrowed the race](bugs/t41-move-refused-by-rebalancing.md).

@@ -13,6 +13,7 @@ import (
 
 // Delete marks the tenant as deleted. Its backup stays restorable until retention ends.
 func (t *Tenant) Delete(ctx context.Context) error {
+	defer t.excludeRebalancing(ctx)()
 	defer t.excludeRestores(ctx)()
 	return t.runDeletion(ctx)
 }

@@ -68,10 +68,10 @@ func (t *Tenant) restoreFrom(
 	if err := t.checkLifetime(ctx); err != nil {
 		return restored, 0, err
 	}
-	if !t.restores.tryBeginRestore() {
+	if !t.restores.tryBeginTask() {
 		return restored, 0, failure.Errorf(failure.Conflict, "tenant %q: %w", t.name, action.RefusalError(lifecycle.TaskRunning))
 	}
-	defer t.restores.endRestore()
+	defer t.restores.endTask()
 	if isUndeletion {
 		defer t.startNameMarkerUpdate()
 	}

@@ -36,8 +36,9 @@ type Tenant struct {
 	requests  *requestGate
 	database  *database
 	retention *logRetention
-	restores  restoreExclusion
 	dormancy  dormancyTimer
+
+	restores, rebalancing taskExclusion
 
 	// hasHeldName is set once the name is known to have referred to the tenant, which that of a refused creation never did.
 	hasHeldName atomic.Bool

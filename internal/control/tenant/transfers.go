@@ -40,6 +40,7 @@ func (m *Manager) GetUsage() *rebalance.Usage { return m.host.transfers.GetUsage
 
 // Place makes node the tenant's owner for an operator, whose choice rebalancing leaves alone.
 func (t *Tenant) Place(ctx context.Context, node string) error {
+	defer t.excludeRebalancing(ctx)()
 	return t.host.transfers.Place(ctx, transferSource{t}, node)
 }
 
@@ -125,6 +126,9 @@ func (s transferSource) CloseIfIdle(ctx context.Context, idleDuration time.Durat
 func (s transferSource) VerifyBackup(ctx context.Context) (lifecycle.Event, error) {
 	return s.verifyBackup(ctx)
 }
+
+func (s transferSource) TryBeginRebalancing() bool { return s.rebalancing.tryBeginTask() }
+func (s transferSource) EndRebalancing()           { s.rebalancing.endTask() }
 
 func (s transferSource) RunMove(ctx context.Context, available action.Handlers) error {
 	defer s.excludeRestores(ctx)()

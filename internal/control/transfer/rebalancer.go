@@ -82,9 +82,10 @@ func (r *rebalancer) runRounds(ctx context.Context) {
 
 func (r *rebalancer) performMove(ctx context.Context, move rebalance.Move) {
 	tenant := r.tenants[move.Tenant]
-	if !tenant.GetState().IsServed() {
+	if !tenant.GetState().IsServed() || !tenant.TryBeginRebalancing() {
 		return
 	}
+	defer tenant.EndRebalancing()
 	logger := slog.With("tenant", tenant.GetName(), "to_node", move.Node, "reason", move.Reason)
 	if err := r.service.moveAndHold(ctx, tenant, move.Node, rebalanceHoldTime); err == nil {
 		logger.Info("rebalanced a tenant")
@@ -130,7 +131,7 @@ func (r *rebalancer) describeTenant(tenant Tenant) rebalance.Tenant {
 	return described
 }
 
-// isMovable is false while the name is pending. A move waits for that to end, and would then refuse its creator's move.
+// isMovable is false while the name is pending, since a move would first wait for that to end.
 func isMovable(current *manifest.Manifest, isHydrated bool, now chain.Time) bool {
 	isComplete := current.Protection() == manifest.Protected && (current.IsShared() || isHydrated)
 	return isComplete && current.PendingName == nil && current.FindPendingUndoPoint() == nil && current.PlacedUntil < now

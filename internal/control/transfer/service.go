@@ -115,6 +115,9 @@ type Tenant interface {
 	ConfirmServing(ctx context.Context) error
 	// VerifyBackup performs lifecycle.VerifyBackup.
 	VerifyBackup(ctx context.Context) (lifecycle.Event, error)
+	// TryBeginRebalancing is false while a requested move or deletion runs. After true, those wait for EndRebalancing.
+	TryBeginRebalancing() bool
+	EndRebalancing()
 	// RunMove performs the task of lifecycle.MoveRequested.
 	RunMove(ctx context.Context, handlers action.Handlers) error
 }
