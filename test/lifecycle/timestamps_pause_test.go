@@ -179,18 +179,22 @@ func TestReadingOfTheStoreClockKeepsTheLagUnderTwoSeconds(t *testing.T) {
 			})))
 		},
 	} {
-		t.Run(label, func(t *testing.T) {
-			runTimeline(t, 3, func(l *timeline) {
-				l.Store.RefusePresignedRequests()
-				injectFault(l)
-				for range 10 {
-					l.commitWithoutSync()
-					time.Sleep(2 * time.Second) // simulated time
-					status := l.waitForStatus()
-					require.Equal(l.t, status.CommitTxid, status.BackupTxid)
-					time.Sleep(10 * time.Second)
-				}
+		for suffix, refusesPresigned := range map[string]bool{" with deadlines": false, " without deadlines": true} {
+			t.Run(label+suffix, func(t *testing.T) {
+				runTimeline(t, 3, func(l *timeline) {
+					if refusesPresigned {
+						l.Store.RefusePresignedRequests()
+					}
+					injectFault(l)
+					for range 10 {
+						l.commitWithoutSync()
+						time.Sleep(2 * time.Second) // simulated time
+						status := l.waitForStatus()
+						require.Equal(l.t, status.CommitTxid, status.BackupTxid)
+						time.Sleep(10 * time.Second)
+					}
+				})
 			})
-		})
+		}
 	}
 }

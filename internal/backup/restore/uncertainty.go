@@ -10,6 +10,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/parallel"
+	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/timerecord"
 )
@@ -93,6 +94,11 @@ func (v *view) readRanges(ctx context.Context, limit chain.Time) ([]clock.Uncert
 	}
 	ranges := timerecord.MergeRecorded(clock.MergeRanges(inManifest, loaded.uncertainTimes), recorded)
 	ranges = clock.MergeRanges(ranges, v.unpublishedRanges)
+	for _, writerRange := range loaded.writerTimes {
+		if pack.BoundsUncheckedLag(writerRange) {
+			ranges = append(ranges, writerRange)
+		}
+	}
 	return slices.DeleteFunc(ranges, func(r clock.UncertainRange) bool { return !r.Affects(limit) }), nil
 }
 

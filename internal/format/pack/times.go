@@ -19,7 +19,8 @@ type Times struct {
 	// Tenants has the ranges that a tenant's manifest may lack, also if the tenant has left the stream.
 	Tenants TenantRanges `json:"tenants,omitempty"`
 	// Writer has the ranges in which the writer's clock may be ahead, and which reach beyond a closed time.
-	// They concern the commits that are not published yet.
+	// They concern the commits that are not published yet. One with a positive offset instead bounds
+	// the lag of the published commits after UncheckedAfter.
 	Writer []clock.UncertainRange `json:"writer,omitempty"`
 	// UncheckedAfter is zero if the store's clock has shown or ruled out a pause of the writer before each
 	// published commit. Otherwise it has done so for the commits through this time.
@@ -84,6 +85,9 @@ func (t *Times) WithTenants(tenants TenantRanges) *Times {
 	changed.Tenants = tenants
 	return &changed
 }
+
+// BoundsUncheckedLag reports whether writerRange, an element of Times.Writer, concerns the commits after UncheckedAfter.
+func BoundsUncheckedLag(writerRange clock.UncertainRange) bool { return writerRange.Offset > 0 }
 
 // applyPack returns t after a pack that has next.
 func (t *Times) applyPack(next *Times) *Times {

@@ -110,6 +110,9 @@ func (p *publisher) stateRanges(
 	if !recorder.FormatGate.Allows(formatgate.RecordFormat) && !p.writer.isInFormat5() {
 		return recorder.WriteRecords(ctx, times)
 	}
+	if uncheckedAfter != 0 {
+		times.Writer = append(times.Writer, recorder.ListUncheckedRanges(uncheckedAfter)...)
+	}
 	next.directory.Times = times.WithTenants(p.writer.getPendingRanges().Merge(added))
 	return nil
 }

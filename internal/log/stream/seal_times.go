@@ -60,6 +60,7 @@ func (s sealer) addTimes(
 	}
 	seal.Times = index.Times.WithTenants(ranges)
 	seal.Times.UncheckedAfter = 0
+	seal.Times.Writer = slices.DeleteFunc(slices.Clone(seal.Times.Writer), pack.BoundsUncheckedLag)
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package timerecord
 
 import (
+	"math"
 	"math/bits"
 	"slices"
 	"sync"
@@ -19,6 +20,9 @@ const (
 	tenantLifetime = 30 * 24 * time.Hour
 	// fullScanInterval is how often tenants are examined although no range has changed.
 	fullScanInterval = time.Hour
+	// maxUnstatedLag is the bound that a fast answer gives if the store's second changes during its request.
+	// Stating such a lag would refuse recent timestamps on a healthy store.
+	maxUnstatedLag = clock.MaxUnnoticedPause + clock.Resolution
 )
 
 // Clock is what a Recorder needs of a clock.Bounded.
@@ -219,4 +223,15 @@ func (r *Recorder) ListWriterRanges(closedTime chain.Time) []clock.UncertainRang
 	return slices.DeleteFunc(r.ListUncertainRanges(), func(uncertain clock.UncertainRange) bool {
 		return uncertain.Offset > 0 || uncertain.Last <= closedTime
 	})
+}
+
+// ListUncheckedRanges returns the element of pack.Times.Writer that bounds the lag of the commits after uncheckedAfter,
+// if it needs one. It follows an answer of the store to a request that was sent after those commits.
+func (r *Recorder) ListUncheckedRanges(uncheckedAfter chain.Time) []clock.UncertainRange {
+	now := r.Now()
+	lag := time.Duration(r.BoundTrueTime() - now)
+	if lag <= maxUnstatedLag {
+		return nil
+	}
+	return []clock.UncertainRange{{First: uncheckedAfter + 1, Last: math.MaxInt64, Offset: lag}}
 }

@@ -1,0 +1,102 @@
+package lifecycle_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/testsupport/knownbug"
+)
+
+// delayStoreRequests makes each request take latency to reach the store, so its Date is that much after its sending.
+func (l *timeline) delayStoreRequests(latency time.Duration) (endDelay func()) {
+	l.delayStoreResponses(latency)
+	l.SetStoreClockOffset(l.skipped + latency)
+	return func() {
+		l.SetStoreClockOffset(l.skipped)
+		l.hook.Store(nil)
+	}
+}
+
+func TestPauseThatSlowAnswersHideSelectsNoOtherCommit(t *testing.T) {
+	const pause = 3 * time.Second
+	for label, nodeCount := range map[string]int{"single node": 1, "whole cluster": 3} {
+		t.Run(label, func(t *testing.T) {
+			runTimeline(t, nodeCount, func(l *timeline) {
+				l.commitRows(1)
+				l.delayStoreResponses(pause)
+				time.Sleep(time.Minute)
+				l.pauseMachines(pause)
+				l.commitWithoutSync()
+				time.Sleep(time.Minute)
+				inPause := l.samples[1]
+				require.NoError(l.t, l.findWrongAnswer(inPause))
+				require.False(l.t, l.checkSample(inPause), "while the store is slow")
+				require.True(l.t, l.checkSample(l.samples[0]), "a timestamp before the pause")
+				afterPause := timeSample{inPause.trueTime.Add(4 * pause), inPause.txid + 1}
+				require.True(l.t, l.checkSample(afterPause), "a timestamp after the pause")
+				l.hook.Store(nil)
+				time.Sleep(time.Minute)
+				require.False(l.t, l.checkSample(inPause), "after a fast answer")
+			})
+		})
+	}
+}
+
+func TestSlowStoreRefusesTimestampsOnlyUntilAFastAnswer(t *testing.T) {
+	runTimeline(t, 3, func(l *timeline) {
+		l.commitRows(1)
+		endDelay := l.delayStoreRequests(3 * time.Second)
+		time.Sleep(time.Minute)
+		l.commitWithoutSync()
+		afterCommit := timeSample{chain.Now().Add(time.Millisecond), l.waitForStatus().CommitTxid}
+		time.Sleep(time.Minute)
+		_, err := l.restorePoint(chain.AtTime(afterCommit.trueTime))
+		l.requireCode(failure.TimestampUncertain, err)
+		endDelay()
+		time.Sleep(time.Minute)
+		require.True(l.t, l.checkSample(afterCommit))
+		require.Empty(l.t, l.readManifest().UncertainTimes)
+	})
+}
+
+func TestShortPauseThatSlowAnswersHideSelectsNoOtherCommit(t *testing.T) {
+	const pause = 1500 * time.Millisecond
+	runTimeline(t, 1, func(l *timeline) {
+		l.commitRows(1)
+		l.delayStoreResponses(3 * time.Second)
+		time.Sleep(time.Minute)
+		l.pauseMachines(pause)
+		inPause := timeSample{chain.Now().Add(time.Millisecond), l.samples[1].txid}
+		l.commitWithoutSync()
+		time.Sleep(time.Minute)
+		var violation error
+		for attempt := 0; attempt < 100 && violation == nil; attempt++ {
+			violation = l.findWrongAnswer(inPause)
+			time.Sleep(time.Second)
+		}
+		knownbug.ExpectFailure(l.t, "t100", `selects txid \d+, expected`, violation)
+	})
+}
+
+func TestMoveOnASlowStoreLeavesTimestampsExactAfterARestartOfTheNewOwner(t *testing.T) {
+	runTimeline(t, 3, func(l *timeline) {
+		l.commitRows(1)
+		endDelay := l.delayStoreRequests(1500 * time.Millisecond)
+		time.Sleep(time.Minute)
+		l.commitWithoutSync()
+		afterCommit := chain.AtTime(chain.Now().Add(time.Millisecond))
+		l.moveToNextMachine()
+		release := l.owner.KeepDown()
+		l.owner.Kill()
+		endDelay()
+		release()
+		l.waitUntilReady(l.owner)
+		time.Sleep(3 * time.Minute)
+		_, err := l.restorePoint(afterCommit)
+		knownbug.ExpectFailure(l.t, "t101", `is one of txids \d+ to \d+`, err)
+	})
+}
