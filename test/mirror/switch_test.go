@@ -1,14 +1,17 @@
 package mirror_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/layout"
+	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
 	"bilberry.dev/bilberry/internal/tools/devcluster"
 )
 
@@ -90,6 +93,42 @@ func TestCopyWithoutTheSnapshotsAfterASwitchContinuesFromTheStateThatHasAPath(t 
 			require.Equal(t, expected.Txid, recovered.LastTxid)
 			f.startRecoveredCluster(1, nil)
 			f.requireContinuation(recovered, expected)
+		})
+	}
+}
+
+func TestCopyWithoutArchivesThatEndBeforeASwitchListsItsLosses(t *testing.T) {
+	t.Parallel()
+	// The values select the switches, counted from 0, before which an archive ends.
+	for label, switchIndexes := range map[string][]int{"one archive": {1}, "two archives": {0, 1}} {
+		t.Run(label, func(t *testing.T) {
+			f, id, target, _ := startSwitchFixture(t)
+			f.switchTo(id, target)
+			f.requireSuccess(f.admin.SnapshotTenant(t.Context(), "shop"))
+			f.requireSuccess(f.tryCommit("shop", "UPDATE items SET payload = randomblob(500)"))
+			f.requireSuccess(f.admin.RestoreTenant(t.Context(), "shop", chain.AtTxid(target.Txid-1)))
+			f.requireSuccess(f.recordState("shop"))
+			last := f.publishRows("shop", 1)
+			f.compactTenants("shop")
+			require.NoError(t, f.Nodes[0].Stop())
+			f.copyObjectsExcept("streams/", layout.ManifestWitness.FormatKey())
+			f.destroyCluster()
+			f.editTargetManifest(id, func(m *manifest.Manifest) {
+				require.Len(t, m.Rewinds, 2)
+				for _, index := range switchIndexes {
+					count := slices.IndexFunc(m.Generations, func(generation manifest.Generation) bool {
+						return generation.Base == m.Rewinds[index].Base
+					})
+					archive, err := catalog.WriteArchive(t.Context(), memstore.New(), id, m.Generations[:count])
+					require.NoError(t, err)
+					m.Archives, m.Generations = append(m.Archives, archive), m.Generations[count:]
+				}
+			})
+
+			recovered := findTenant(f.recoverTarget(), id)
+			require.Equal(t, last.Txid, recovered.LastTxid)
+			f.requireRestore(target, "shop", selectTxid(target)...)
+			f.requireReportedLosses(recovered)
 		})
 	}
 }

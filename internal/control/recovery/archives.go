@@ -57,9 +57,19 @@ func (p *chainPlan) checkArchives(ctx context.Context) error {
 		if following = slices.Concat(generations, following); isIncomplete {
 			// The garbage may list the substitute's objects. The orphan sweep deletes what stays unreferenced.
 			m.Archives, m.Generations, m.Garbage, following = m.Archives[:index], slices.Concat(following, m.Generations), nil, nil
+			addMissingParents(m)
 		}
 	}
 	return nil
+}
+
+// addMissingParents links each rebuilt generation to its predecessor, which was unknown when its own archive was read.
+func addMissingParents(m *manifest.Manifest) {
+	for index := 1; index < len(m.Generations); index++ {
+		if generation := &m.Generations[index]; generation.Parent == nil {
+			generation.Parent = new(m.NewParent(m.Generations[index-1].ID, generation.Base))
+		}
+	}
 }
 
 func markArchive(m *manifest.Manifest, archive manifest.Archive, code failure.Code) {

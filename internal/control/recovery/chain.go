@@ -168,13 +168,21 @@ func (p *chainPlan) walkGenerations(ctx context.Context, isBaseRestorable bool) 
 		}
 		limit := chain.Txid(math.MaxUint64)
 		if index+1 < len(m.Generations) {
-			limit = m.Generations[index+1].GetPrecedingTxid()
+			limit = findEndBefore(m.Generations[index+1])
 		}
 		if err := p.extendGeneration(ctx, generation, limit); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// findEndBefore returns the last txid of the generation that precedes next. The parent of a rewind is its target.
+func findEndBefore(next manifest.Generation) chain.Txid {
+	if next.Reason == manifest.ReasonRewind {
+		return next.Base.Txid - 1
+	}
+	return next.GetPrecedingTxid()
 }
 
 // canRestore reports whether txid, which the walk has passed, has a path.
