@@ -56,7 +56,7 @@ func (m *Monitor) RecordRead(process Process, key string) {
 	defer m.mutex.Unlock()
 	m.processReads[processRead{process, key}] = true
 	maps.DeleteFunc(m.unprovedCopies, func(retired location, tenant chain.TenantID) bool {
-		return retired.node == process.Node && strings.HasPrefix(key, snapshot.KeyPrefix(tenant))
+		return retired.node == process.Node && m.isStartOfBackup(tenant, key)
 	})
 	if listed, isChunk := m.listedSnapshots[path.Dir(key)]; isChunk && key != listed.listKey {
 		m.referenceOwners[key] = listed.tenant

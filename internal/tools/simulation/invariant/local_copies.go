@@ -7,10 +7,12 @@ import (
 	"math"
 	"path"
 	"slices"
+	"strings"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
+	"bilberry.dev/bilberry/internal/store/snapshot"
 	"bilberry.dev/bilberry/internal/tools/simulation/history"
 )
 
@@ -36,7 +38,7 @@ type localCopies struct {
 	installers map[location]Process
 	// awaitedOwners holds, for a retired directory, the owner that has been sparse since its retirement.
 	awaitedOwners map[location]sparseOwner
-	// unprovedCopies holds the tenant of each retired directory whose node has read none of its snapshots since.
+	// unprovedCopies holds the tenant of each retired directory whose node has read no start of its backup since.
 	unprovedCopies map[location]chain.TenantID
 	// limitedNodes have been short of disk space.
 	limitedNodes map[string]bool
@@ -69,7 +71,7 @@ func (m *Monitor) recordRetirement(node, directory, retiredDirectory string) {
 		return
 	}
 	// The proof of a fork may read only its source, and that of a sparse copy only its changed pages.
-	if _, isFork := current.FindOrigin(); !isFork && !startsInline(current, math.MaxUint64) &&
+	if _, isFork := current.FindOrigin(); !isFork && needsObjectRead(current, math.MaxUint64) &&
 		!m.pathExists(node, path.Join(directory, sparseFileName)) {
 		m.unprovedCopies[location{node, retiredDirectory}] = current.Tenant
 	}
@@ -94,20 +96,27 @@ func (m *Monitor) checkDatabaseIsProved(node, directory string) {
 	}
 	current := m.manifests[tenant]
 	position, isIntact := m.readPosition(node, directory)
-	if isIntact && !current.IsTombstone() && !startsInline(current, position.Txid) &&
+	if isIntact && !current.IsTombstone() && needsObjectRead(current, position.Txid) &&
 		position.Txid >= max(current.OldestBase().Txid, current.Horizon.Txid) {
-		m.report("unread_replacement", "%s removes txid %d in %s, but has read no snapshot", node, position.Txid, directory)
+		m.report("unread_replacement", "%s removes txid %d in %s, but has read no backup", node, position.Txid, directory)
 	}
 }
 
-// startsInline reports whether a restore of txid starts from a snapshot in the manifest, which needs no read.
-func startsInline(current *manifest.Manifest, txid chain.Txid) bool {
+// needsObjectRead reports whether a restore of txid reads a snapshot's object, or a segment after an inline snapshot.
+func needsObjectRead(current *manifest.Manifest, txid chain.Txid) bool {
 	for _, generation := range slices.Backward(current.Generations) {
 		if generation.Base.Txid <= txid && current.HasUsableSnapshot(generation) {
-			return generation.Snapshot.Inline != nil
+			return generation.Snapshot.Inline == nil || txid > generation.Base.Txid && len(generation.Segments) > 0
 		}
 	}
-	return false
+	return true
+}
+
+// isStartOfBackup reports whether key is a snapshot's object of tenant, or a segment after its inline snapshot.
+func (m *Monitor) isStartOfBackup(tenant chain.TenantID, key string) bool {
+	isInline := func(g manifest.Generation) bool { return g.Snapshot != nil && g.Snapshot.Inline != nil }
+	return strings.HasPrefix(key, snapshot.KeyPrefix(tenant)) ||
+		m.referenceOwners[key] == tenant && slices.ContainsFunc(m.manifests[tenant].Generations, isInline)
 }
 
 func (m *Monitor) readPosition(node, directory string) (_ chain.Position, isIntact bool) {

@@ -218,6 +218,22 @@ func TestRetiredDatabaseGoesOnlyAfterAReadOfASnapshot(t *testing.T) {
 	})
 }
 
+func TestRetiredDatabaseWithAnInlineSnapshotGoesOnlyAfterAReadOfASegment(t *testing.T) {
+	checkRule(t, "unread_replacement", func(f *fixture, isSafe bool) {
+		const retiredDirectory = "/data/retired/copy"
+		f.changeManifest(func(next *manifest.Manifest) {
+			next.Generations[0].Snapshot = &manifest.Snapshot{Inline: []byte("page")}
+		})
+		f.commitSegment(5)
+		f.RecordRead(first, f.formatSegmentKey(5))
+		f.BeforeFileCall(first, memfs.Call{Operation: memfs.Rename, Path: f.getTenantPath(""), NewPath: retiredDirectory})
+		require.NoError(t, pagestore.InstallSparse(f.disks["a"].NewProcess(nil), retiredDirectory, 512, newPosition(5)))
+		f.RecordRead(map[bool]Process{true: first, false: second}[isSafe], f.formatSegmentKey(5))
+		databasePath := path.Join(retiredDirectory, pagestore.DatabaseFileName)
+		f.BeforeFileCall(first, memfs.Call{Operation: memfs.Remove, Path: databasePath})
+	})
+}
+
 func TestPinOfASharedForkStaysUntilItHasExpired(t *testing.T) {
 	checkRule(t, "needed_data_released", func(f *fixture, isSafe bool) {
 		fork := &manifest.Manifest{Tenant: chain.NewTenantID(), Generations: []manifest.Generation{
