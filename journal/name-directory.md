@@ -77,7 +77,7 @@ Gossip now carries one bit for each node: its tenants have been registered since
 | Every replica collects from every node once | 160,000 calls at each cold start of 400 nodes, also without tenants. |
 | Only the predecessor in the ring reads for a silent node | It may itself answer and never start. The bit would then never be set. |
 
-A check that has waited 10 s gives `unavailable`, and the reads go on. So does a failed read in a node's first minute. Going on at once was wrong: a creation that was placed on a node that could not read manifests took the name of that node's own tenant. After that minute the objects of the name decide, so that one unreadable manifest stops no creation for good. A creation that has replied may still have its pending name, so those are registered too.
+A check that has waited 10 s gives `unavailable`, and the reads go on. So does a failed read, for as long as it fails: going on at once, or after a minute, gave names away ([t120](bugs/t120-failed-reads-freed-lost-names.md)). A creation that has replied may still have its pending name, so those are registered too.
 
 ## 400 processes
 

@@ -2,6 +2,8 @@ package lifecycle_test
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -62,6 +64,63 @@ func (f *fixture) createWhenAvailable(machine *cluster.Machine, name string) fai
 		}
 		if code := failure.CodeOf(err); code != failure.Unavailable || time.Now().After(deadline) {
 			return code
+		}
+	}
+}
+
+func TestLostNamesStayTakenForAsLongAsManifestReadsFail(t *testing.T) {
+	for _, label := range []string{"one owner", "every node"} {
+		t.Run(label, func(t *testing.T) {
+			runWithNodes(t, 3, func(f *fixture) {
+				rule := emulator.Rule{Fault: emulator.FaultUnavailable, Method: "GET", KeyContains: "tenants/"}
+				if label == "one owner" {
+					rule.Client = f.owner.ID
+				}
+				names := f.createTenants(3, f.owner)
+				f.restartCluster(func() {
+					f.damageObjects(emulator.DamageDelete, f.listKeysWithPrefix("name")...)
+					require.NoError(f.t, f.Store.SetFaults(1, rule))
+				})
+				time.Sleep(2 * time.Minute)
+				refusals := []failure.Code{failure.TenantExists, failure.Unavailable}
+				for _, name := range names {
+					assert.Contains(f.t, refusals, f.createWhenAvailable(f.owner, name), name)
+				}
+				f.endStoreFaults()
+				assert.Equal(f.t, failure.TenantExists, f.createWhenAvailable(f.owner, names[0]))
+				assert.Empty(f.t, f.createWhenAvailable(f.owner, "unused"))
+			})
+		})
+	}
+}
+
+func TestUnreadableRecordStopsNoCreationAfterAColdStart(t *testing.T) {
+	for _, damage := range []string{emulator.DamageUnavailable, emulator.DamageFlip, emulator.DamageDelete} {
+		for _, record := range []string{"manifest", "index", "node"} {
+			t.Run(damage+" "+record, func(t *testing.T) {
+				runWithNodes(t, 5, func(f *fixture) {
+					status, err := f.admin.GetStatus(f.ctx, f.createTenants(3, f.owner)[0])
+					require.NoError(f.t, err)
+					prefix := map[string]string{
+						"manifest": "tenants/" + status.ID.String() + "/manifest",
+						"index":    "streams/" + f.owner.ID + "/", "node": "nodes/" + f.owner.ID,
+					}[record]
+					endDowntime := func() {}
+					var keys []string
+					f.restartCluster(func() {
+						keys = slices.DeleteFunc(f.listKeysWithPrefix(prefix), func(key string) bool {
+							return !strings.Contains(key, record)
+						})
+						require.NotEmpty(f.t, keys)
+						if f.damageObjects(damage, keys...); record != "manifest" {
+							endDowntime = f.owner.KeepDown()
+						}
+					})
+					defer endDowntime()
+					time.Sleep(time.Minute)
+					assert.Empty(f.t, f.createWhenAvailable(f.Machines[1], "unused"))
+				})
+			})
 		}
 	}
 }

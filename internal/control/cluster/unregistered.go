@@ -70,7 +70,7 @@ func (r *registrar) tryRegistration(ctx context.Context, node string) bool {
 	readCtx, cancel := progress.WithStallTimeout(ctx, IndexReadTimeout)
 	defer cancel()
 	manifests, err := m.ReadIndexedManifests(readCtx, node, func(chain.TenantID) bool { return false })
-	if stream.IsIndexLost(err) || failure.CodeOf(err) == failure.NotFound {
+	if stream.IsIndexLost(err) || failure.IsDamage(err) || failure.CodeOf(err) == failure.NotFound {
 		err = nil // The node has no stream yet, or it reports that loss when it starts.
 	}
 	for _, current := range manifests {

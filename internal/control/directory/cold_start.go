@@ -24,13 +24,10 @@ const (
 	// completionTimeout bounds the wait of one caller. The registrations continue for the next one.
 	completionTimeout     = 10 * time.Second
 	completionConcurrency = 8
-	// readFailureTimeout is how long after this node's start a failed read refuses its callers. The fault may be this
-	// node's own, and another node then registers the tenants. An object that no node reads must not stop all creations.
-	readFailureTimeout = time.Minute
 )
 
 // FindAfterRegistrations is Find once the tenants of every node have been registered since the cluster's cold start.
-// It returns failure.Unavailable while that takes longer than completionTimeout, or fails within readFailureTimeout.
+// It returns failure.Unavailable while that takes longer than completionTimeout, or fails.
 func (d *Directory) FindAfterRegistrations(ctx context.Context, key string) ([]Entry, error) {
 	if err := d.waitForRegistrations(ctx); err != nil {
 		return nil, err
@@ -52,7 +49,7 @@ func (d *Directory) waitForRegistrations(ctx context.Context) error {
 	defer cancel()
 	select {
 	case <-d.completions.DoChan("", d.completeRegistrations):
-		if len(d.listUnregisteredNodes()) == 0 || d.getAge() > readFailureTimeout {
+		if len(d.listUnregisteredNodes()) == 0 {
 			return nil
 		}
 	case <-ctx.Done():

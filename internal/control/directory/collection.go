@@ -60,7 +60,7 @@ func (d *Directory) answerCollection(_ context.Context, shards []shard) (respons
 	if err != nil {
 		return response, err
 	}
-	response.Loading = slices.DeleteFunc(loading, func(entry Entry) bool { return !isRequested(entry) })
+	response.Loading = slices.DeleteFunc(loading, func(entry Entry) bool { return entry.Name == "" || !isRequested(entry) })
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for _, entry := range d.registrations {

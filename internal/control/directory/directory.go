@@ -113,6 +113,7 @@ func New(self peer.Address, failureDomain string, client *peer.Client, fleet Fle
 
 // HandlePeers answers the directories of other nodes. listLoading returns the tenants that this node is
 // loading, with their ids and names, or an error while it does not know them all.
+// An entry without a name is a tenant whose load has failed. It only keeps this node from counting as registered.
 func (d *Directory) HandlePeers(server *peer.Server, listLoading func() ([]Entry, error)) {
 	d.listLoading = listLoading
 	gossipMethod.Handle(server, d.answerGossip)

@@ -50,6 +50,31 @@ func (m *Manager) listLoadingTenants() (loading []directory.Entry, _ error) {
 	return loading, nil
 }
 
+// listFailedLoads returns the tenants that are attached to this node's stream, and whose owner it could not read.
+func (m *Manager) listFailedLoads() (ids []chain.TenantID) {
+	for _, executor := range m.host.registry.listExecutors() {
+		state := executor.GetState()
+		isUnread := state.Ownership == lifecycle.OwnerUnknown && state.Task != lifecycle.Creation
+		if isUnread && m.host.Stream.Tail(executor.id).Attached {
+			ids = append(ids, executor.id)
+		}
+	}
+	return ids
+}
+
+// listUnservedTenants is listLoadingTenants with an entry without a name for each of listFailedLoads.
+func (m *Manager) listUnservedTenants() ([]directory.Entry, error) {
+	if !m.loaded.Load() {
+		return nil, failure.Errorf(failure.Unavailable, "node %s is loading its tenants", m.host.Config.NodeID)
+	}
+	failedIDs := m.listFailedLoads() // A retry moves a tenant from this list to the next.
+	unserved, err := m.listLoadingTenants()
+	for _, id := range failedIDs {
+		unserved = append(unserved, directory.Entry{Tenant: id})
+	}
+	return unserved, err
+}
+
 // HandleDirectoryPeers makes names answer other nodes, with the tenants of the Manager that getManager returns.
 func HandleDirectoryPeers(server *peer.Server, names *directory.Directory, getManager func() (*Manager, error)) {
 	names.HandlePeers(server, func() ([]directory.Entry, error) {
@@ -57,7 +82,7 @@ func HandleDirectoryPeers(server *peer.Server, names *directory.Directory, getMa
 		if err != nil {
 			return nil, err
 		}
-		return manager.listLoadingTenants()
+		return manager.listUnservedTenants()
 	})
 }
 
