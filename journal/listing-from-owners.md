@@ -37,5 +37,5 @@ A cluster with that many real tenants was not measured.
 ## Limits
 
 - Each page costs a call to every node, and a silent node delays it by 2 s.
-- A query omits a tenant during the last step of its move. A tenant whose lag or size changes between two pages may appear twice or not at all.
+- A query names a node instead of a tenant in the last step of its move ([t121](bugs/t121-listing-omitted-tenants.md)). A tenant whose lag or size changes between two pages may appear twice or not at all.
 - The plain listing of a million tenants is still bounded by those 2,000 serial requests, and deleted tenants are found only by prefix.

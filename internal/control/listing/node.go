@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/control/peer"
@@ -22,13 +23,26 @@ type nodeResponse struct {
 	HasMore bool                   `json:"more,omitempty"`
 	// MissingNodes lists the nodes that the receiver knows to have tenants that no node serves yet.
 	MissingNodes []string `json:"missing_nodes,omitempty"`
+	// NextOwners has the result of DepartedTenant.GetNextOwner for the name of each entry without an Owner.
+	NextOwners map[string]string `json:"next_owners,omitempty"`
 }
 
-// Tenant is a live tenant of this node.
+// DepartureTime is how long a node still lists a tenant that it has stopped serving. The nodes answer at different
+// times, so the next owner may have answered before the tenant arrived. It exceeds several rounds of nodeTimeout.
+const DepartureTime = 10 * time.Second
+
+// Tenant is a live tenant of this node, or a DepartedTenant.
 type Tenant interface {
 	GetName() string
 	// Describe returns an entry with TenantMeasures, without I/O.
 	Describe() adminapi.TenantEntry
+}
+
+// DepartedTenant is one that this node stopped serving less than DepartureTime ago.
+type DepartedTenant interface {
+	Tenant
+	// GetNextOwner returns the owner in the last manifest that this node knows.
+	GetNextOwner() string
 }
 
 // HandlePeers answers the listings of other nodes.
@@ -47,13 +61,30 @@ func (s *Service) answerListing(ctx context.Context, request nodeRequest) (respo
 		slices.SortFunc(tenants, func(a, b Tenant) int { return cmp.Compare(a.GetName(), b.GetName()) })
 	}
 	var entries []adminapi.TenantEntry
+	nextOwners := map[string]string{}
 	for _, tenant := range tenants {
-		if entry := tenant.Describe(); q.matchesState(entry) && q.getPosition(entry).compare(request.After) > 0 {
+		entry := tenant.Describe()
+		if departed, hasDeparted := tenant.(DepartedTenant); hasDeparted {
+			if q.Node != "" && q.Node != departed.GetNextOwner() {
+				continue
+			}
+			entry.Owner, nextOwners[entry.Name] = "", departed.GetNextOwner()
+		}
+		if q.matchesState(entry) && q.getPosition(entry).compare(request.After) > 0 {
 			if entries = append(entries, entry); isByName && len(entries) > request.Limit {
 				break
 			}
 		}
 	}
 	q.sortEntries(entries)
-	return nodeResponse{entries[:min(len(entries), request.Limit)], len(entries) > request.Limit, missingNodes}, nil
+	response = nodeResponse{
+		Entries: entries[:min(len(entries), request.Limit)], HasMore: len(entries) > request.Limit,
+		MissingNodes: missingNodes, NextOwners: map[string]string{},
+	}
+	for _, entry := range response.Entries {
+		if entry.Owner == "" {
+			response.NextOwners[entry.Name] = nextOwners[entry.Name]
+		}
+	}
+	return response, nil
 }

@@ -2,6 +2,7 @@ package listing
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -38,7 +39,7 @@ type Members interface {
 type Service struct {
 	Members Members
 	// ListLocal returns the tenants that this node certainly owns, in a slice of their own. missingNodes has this
-	// node while it loads, and the nodes whose tenants it is reassigning.
+	// node while it has not loaded all of them, and the nodes whose tenants it is reassigning.
 	ListLocal func(context.Context) (tenants []Tenant, missingNodes []string, err error)
 }
 
@@ -101,7 +102,7 @@ func (s *Service) readPage(
 		}
 	}
 	var entries []adminapi.TenantEntry
-	hasMore := false
+	hasMore, nextOwners := false, map[string]string{}
 	for len(cursors) > 0 {
 		nodeLimit := min(limit, maxNodeLimit, limit*5/4/len(cursors)+nodeLimitMargin)
 		var calls sync.WaitGroup
@@ -111,6 +112,7 @@ func (s *Service) readPage(
 		calls.Wait()
 		for _, cursor := range cursors {
 			entries = append(entries, cursor.last.Entries...)
+			maps.Copy(nextOwners, cursor.last.NextOwners)
 			page.MissingNodes = append(page.MissingNodes, cursor.last.MissingNodes...)
 		}
 		q.sortEntries(entries)
@@ -127,8 +129,15 @@ func (s *Service) readPage(
 			return isPastPage
 		})
 	}
-	if page.Tenants = entries; hasMore {
+	if hasMore {
 		page.NextCursor = q.formatCursor(q.getPosition(entries[len(entries)-1]))
+	}
+	for _, entry := range entries {
+		if entry.Owner != "" {
+			page.Tenants = append(page.Tenants, entry)
+		} else { // Only its former owner has listed it, which cannot tell whether it is still live.
+			page.MissingNodes = append(page.MissingNodes, nextOwners[entry.Name])
+		}
 	}
 	slices.Sort(page.MissingNodes)
 	page.MissingNodes = slices.Compact(page.MissingNodes)
@@ -136,9 +145,16 @@ func (s *Service) readPage(
 }
 
 // removeDuplicates keeps the first entry of a name that has moved, or changed its position, between two calls.
+// It prefers that of an owner to that of a former owner.
 func removeDuplicates(entries []adminapi.TenantEntry) []adminapi.TenantEntry {
-	isSeen := make(map[string]bool, len(entries))
+	isSeen, isServed := make(map[string]bool, len(entries)), make(map[string]bool, len(entries))
+	for _, entry := range entries {
+		isServed[entry.Name] = isServed[entry.Name] || entry.Owner != ""
+	}
 	return slices.DeleteFunc(entries, func(entry adminapi.TenantEntry) bool {
+		if entry.Owner == "" && isServed[entry.Name] {
+			return true
+		}
 		defer func() { isSeen[entry.Name] = true }()
 		return isSeen[entry.Name]
 	})

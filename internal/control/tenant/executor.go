@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
@@ -30,6 +31,8 @@ type executor struct {
 
 	mutex sync.Mutex
 	state lifecycle.State
+	// arrivedAt is when a handoff or a claim last began to make this node the owner.
+	arrivedAt time.Time
 	// tenant is not nil from the action that loads it until Unload.
 	tenant     *Tenant
 	cancelTask context.CancelFunc
@@ -156,6 +159,10 @@ func (e *executor) stepLocked(event lifecycle.Event) []lifecycle.Action {
 	previous := e.state
 	next, actions := lifecycle.Step(previous, event)
 	if e.state = next; next != previous {
+		isClaimed := previous.Ownership == lifecycle.Abandoned && next.Ownership == lifecycle.Loading
+		if isClaimed || previous.Ownership != lifecycle.Incoming && next.Ownership == lifecycle.Incoming {
+			e.arrivedAt = time.Now()
+		}
 		e.host.registry.indexState(e.id, previous, next, e.tenant)
 		e.updateDirectoryLocked(previous)
 	}

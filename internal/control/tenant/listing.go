@@ -2,9 +2,12 @@ package tenant
 
 import (
 	"context"
+	"slices"
+	"time"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/control/listing"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
@@ -41,17 +44,34 @@ func ListEntries(
 	return entries, next, err
 }
 
-// ListLiveTenants returns the tenants that hold their names here. It fails unless this node certainly owns them.
-func (m *Manager) ListLiveTenants(ctx context.Context) (live []listing.Tenant, _ error) {
+// ListLiveTenants returns the tenants that hold their names here, and those that have just departed.
+// isComplete is false if this node may own another one. It fails unless this node certainly owns its tenants.
+func (m *Manager) ListLiveTenants(ctx context.Context) (live []listing.Tenant, isComplete bool, _ error) {
 	if err := m.host.Leader.ConfirmOwnership(ctx); err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	for _, tenant := range m.ListTenants() {
-		if m.FindByName(tenant.name) == tenant && !tenant.IsDeleted() {
+	// A tenant moves from each of these lists to the next.
+	isComplete = m.loaded.Load() && len(m.listFailedLoads()) == 0 &&
+		!slices.ContainsFunc(m.host.registry.listExecutors(), (*executor).isLoadOverdue)
+	named, departed := m.host.registry.listNamedTenants()
+	for _, tenant := range named {
+		if !tenant.IsDeleted() {
 			live = append(live, listedTenant{tenant})
 		}
 	}
-	return live, nil
+	for _, tenant := range departed {
+		live = append(live, departedTenant{listedTenant{tenant}})
+	}
+	return live, isComplete, nil
+}
+
+// isLoadOverdue reports whether this node may own the tenant without serving it, while no other node says so:
+// a former owner does for listing.DepartureTime, and a failover until its claims have returned.
+func (e *executor) isLoadOverdue() bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	isLoading := e.state.Ownership == lifecycle.Loading && e.state.Task != lifecycle.Creation
+	return (isLoading || e.state.Ownership == lifecycle.Incoming) && time.Since(e.arrivedAt) > listing.DepartureTime/2
 }
 
 // listedTenant implements listing.Tenant.
@@ -67,4 +87,11 @@ func (l listedTenant) Describe() adminapi.TenantEntry {
 			SizeBytes: status.SizeBytes, LagSeconds: status.LagSeconds, Protected: status.Protected,
 		},
 	}
+}
+
+// departedTenant implements listing.DepartedTenant.
+type departedTenant struct{ listedTenant }
+
+func (d departedTenant) GetNextOwner() string {
+	return d.tenant.getBackup().Manifest().Owner.Stream.Node
 }

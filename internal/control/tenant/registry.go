@@ -4,9 +4,11 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
+	"bilberry.dev/bilberry/internal/control/listing"
 )
 
 // registry finds a node's executors and tenants. Its indexes follow the lifecycle states and decide nothing.
@@ -17,7 +19,9 @@ type registry struct {
 	served    map[chain.TenantID]*Tenant
 	named     map[string]*Tenant
 	arriving  map[chain.TenantID]struct{}
-	changes   changeSets
+	// departed holds each tenant that held its name here until less than listing.DepartureTime ago.
+	departed map[*Tenant]struct{}
+	changes  changeSets
 }
 
 type registeredExecutor struct {
@@ -31,6 +35,7 @@ func newRegistry() *registry {
 		served:    map[chain.TenantID]*Tenant{},
 		named:     map[string]*Tenant{},
 		arriving:  map[chain.TenantID]struct{}{},
+		departed:  map[*Tenant]struct{}{},
 	}
 }
 
@@ -66,6 +71,9 @@ func (r *registry) indexState(id chain.TenantID, previous, state lifecycle.State
 		r.named[tenant.name] = tenant
 	case r.named[tenant.name] == tenant:
 		delete(r.named, tenant.name)
+		if !state.IsServed() {
+			r.recordDepartureLocked(tenant)
+		}
 	}
 	delete(r.served, id)
 	delete(r.arriving, id)
@@ -75,6 +83,27 @@ func (r *registry) indexState(id chain.TenantID, previous, state lifecycle.State
 		r.arriving[id] = struct{}{}
 	}
 	r.changes.recordChange(id)
+}
+
+func (r *registry) recordDepartureLocked(tenant *Tenant) {
+	r.departed[tenant] = struct{}{}
+	time.AfterFunc(listing.DepartureTime, func() {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		delete(r.departed, tenant)
+	})
+}
+
+// listNamedTenants returns the tenants that hold a name, and the departed ones whose name none of those holds.
+func (r *registry) listNamedTenants() (named, departed []*Tenant) {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	for tenant := range r.departed {
+		if r.named[tenant.name] == nil {
+			departed = append(departed, tenant)
+		}
+	}
+	return slices.Collect(maps.Values(r.named)), departed
 }
 
 func (r *registry) findByName(name string) *Tenant {

@@ -36,9 +36,9 @@ func (n *node) listLocalTenants(ctx context.Context) (tenants []listing.Tenant, 
 		return nil, nil, err
 	}
 	missingNodes = n.failover.ListFailingOverNodes()
-	if !manager.Stats().Loaded {
+	tenants, isComplete, err := manager.ListLiveTenants(ctx)
+	if !isComplete {
 		missingNodes = append(missingNodes, n.config.NodeID)
 	}
-	tenants, err = manager.ListLiveTenants(ctx)
 	return tenants, missingNodes, err
 }
