@@ -49,6 +49,7 @@ func TestFailoverCostsTheSameForEachTenantOnAnyNumberOfNodes(t *testing.T) {
 				otherCount := sumCounts(counts.peerCalls) - counts.peerCalls["claim"] - registerCount - probeCount
 				assert.LessOrEqual(f.t, otherCount, operationCount*3/2, "marks and gossip")
 				assert.LessOrEqual(f.t, sumCounts(counts.storeReads), 30*operationCount)
+				assert.LessOrEqual(f.t, counts.storeReads["tenants"], 4*operationCount, "no further copy of a manifest")
 				assert.LessOrEqual(f.t, counts.storeReads["change-witnesses"], 2*operationCount+operationCount/20,
 					"the witness and its bound, and hedged reads")
 				assert.NotContains(f.t, f.countByOwner(), f.owner.ID)
