@@ -13,6 +13,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
+	"bilberry.dev/bilberry/internal/tools/simulation/network"
 )
 
 // assertCompleteOrReported checks that a listing has every one of tenants, or names a missing node.
@@ -54,11 +55,13 @@ func TestQueryListsOrReportsAMovingTenant(t *testing.T) {
 func TestQueryListsOrReportsATenantWhoseMoveStallsAfterItsCommit(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		tenants, target := f.createTenants(2, f.owner), f.Machines[1]
+		var partition sync.Once
 		f.hook.Store(new(storeHook(func(machine *cluster.Machine, method, key string) {
 			if machine == f.owner && method == "PUT" && strings.HasPrefix(key, "ownerships/") {
-				assert.NoError(f.t, f.Store.SetFaults(1, emulator.Rule{
-					Fault: emulator.FaultUnavailable, KeyContains: "name", Client: target.ID,
-				}, emulator.Rule{Fault: emulator.FaultUnavailable, KeyContains: "tenants/", Client: target.ID}))
+				// The target is never told to open the tenant.
+				partition.Do(func() {
+					time.AfterFunc(time.Minute, f.Network.Block(network.Link{From: f.owner.ID, To: target.ID}))
+				})
 			}
 		})))
 		var move sync.WaitGroup
@@ -67,8 +70,6 @@ func TestQueryListsOrReportsATenantWhoseMoveStallsAfterItsCommit(t *testing.T) {
 			time.Sleep(time.Second)
 			f.assertCompleteOrReported(tenants)
 		}
-		f.hook.Store(new(storeHook(func(*cluster.Machine, string, string) {})))
-		f.endStoreFaults()
 		move.Wait()
 	})
 }
