@@ -25,9 +25,14 @@ func (h *Handler) fetchStatusAfterChange(ctx context.Context, name string) (stat
 	err = h.gateway.RetryRoute(ctx, name, func(route gateway.Route) (err error) {
 		if route.Local == nil {
 			status, err = h.gateway.NewPeerClient(route.Owner).GetStatusIncludingDeleted(ctx, name)
-		} else if err = route.Local.AdmitRequest(ctx); err == nil {
-			status, err = route.Local.GetStatus(ctx)
+			return err
 		}
+		if !gateway.IsTenantID(name) { // AdmitRequest would refuse a tenant that has lost its name.
+			if err := route.Local.AdmitRequest(ctx); err != nil {
+				return err
+			}
+		}
+		status, err = route.Local.GetStatus(ctx)
 		return err
 	})
 	if err != nil {

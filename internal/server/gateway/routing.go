@@ -130,10 +130,12 @@ func parseTenantID(name string) (id chain.TenantID, isID bool) {
 }
 
 func (c *Call) isAddressedByID() bool {
-	if !c.Endpoint.AllowsID || !c.Identity.Admin {
-		return false
-	}
-	_, isID := parseTenantID(c.TenantName)
+	return c.Endpoint.AllowsID && c.Identity.Admin && IsTenantID(c.TenantName)
+}
+
+// IsTenantID reports whether name has the form id:ID.
+func IsTenantID(name string) bool {
+	_, isID := parseTenantID(name)
 	return isID
 }
 
