@@ -527,6 +527,47 @@ func TestAuditRewritesLostRecordCopiesOfADormantTenant(t *testing.T) {
 	})
 }
 
+func TestAuditRecreatesTheLostManifestOfADormantTenant(t *testing.T) {
+	for _, action := range []string{emulator.DamageDelete, emulator.DamageFlip} {
+		t.Run(action, func(t *testing.T) {
+			runWithDormancy(t, func(f *fixture) {
+				f.deleteUntilDormant()
+				f.waitUntilFilesAreRemoved(f.owner)
+				time.Sleep(auditPeriod / 2)
+				for _, key := range register.CopyKeys(catalog.ManifestKey(f.id)) {
+					f.damageObjects(action, key)
+				}
+				time.Sleep(samplePeriod + settleDuration)
+				require.Positive(f.t, f.sumMetric("bilberry_verification_failures_total"))
+				require.True(f.t, f.readManifest().IsDormant())
+				require.Len(f.t, f.listDormantEntries(), 1)
+				require.NoError(f.t, f.checkEveryTxid())
+				f.requireSuccess(f.admin.RestoreTenant(f.ctx, name, chain.Point{}))
+				f.requireRowCount(f.admin, 3)
+			})
+		})
+	}
+}
+
+func TestAuditRecreatesNoManifestFromAWitnessThatPrecedesAClaim(t *testing.T) {
+	runWithDormancy(t, func(f *fixture) {
+		f.deleteUntilDormant()
+		rollBackWitness := f.saveObjects(catalog.WitnessKey(f.id))
+		f.applyRetention(1000 * time.Hour)
+		f.waitUntilDormant()
+		f.waitUntilFilesAreRemoved(f.owner)
+		time.Sleep(settleDuration)
+		rollBackWitness()
+		for _, key := range register.CopyKeys(catalog.ManifestKey(f.id)) {
+			f.damageObjects(emulator.DamageDelete, key)
+		}
+		time.Sleep(settleDuration)
+		require.Positive(f.t, f.sumMetric("bilberry_verification_failures_total"))
+		_, err := catalog.ReadManifest(f.ctx, f.CloneStore(), f.id)
+		require.Equal(f.t, failure.ObjectMissing, failure.CodeOf(err))
+	})
+}
+
 func TestAuditReportsADormantTenantThatHasVanishedOrIsRolledBack(t *testing.T) {
 	for _, hasVanished := range []bool{false, true} {
 		t.Run(fmt.Sprint(hasVanished), func(t *testing.T) {

@@ -46,6 +46,9 @@ func (c *tenantCheck) run(ctx context.Context) (kept []dormantqueue.Entry, _ err
 	switch {
 	case failure.IsDamage(err):
 		c.Backups.CountRecordDamage(c.id, err)
+		if isRecreated, err := catalog.RecreateDormantManifest(ctx, c.Store, c.id); isRecreated || err != nil {
+			return c.entries, err // The next audit checks its objects, since its listing has changed.
+		}
 		isDue := func(entry dormantqueue.Entry) bool { return entry.IsDue(c.Clock.Now()) }
 		return slices.DeleteFunc(slices.Clone(c.entries), isDue), nil
 	case err != nil:

@@ -1,9 +1,12 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
+	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/register"
@@ -21,6 +24,25 @@ func RecreateManifest(ctx context.Context, store objectstore.Store, previous *Ve
 		return nil, fmt.Errorf("recreate manifest of tenant %s: %w", next.Tenant, err)
 	}
 	return witnessChange(ctx, store, previous.GetStored(), next, value)
+}
+
+// RecreateDormantManifest stores the witness of id after both copies were lost, and reports whether it did. It requires
+// a dormant witness and no later ownership marker: only a claim changes such a manifest, and no owner has it in memory.
+func RecreateDormantManifest(ctx context.Context, store objectstore.Store, id chain.TenantID) (bool, error) {
+	stored, err := readWitness(ctx, store, id)
+	if err != nil || stored.content == nil || !stored.content.Manifest.IsDormant() {
+		return false, err
+	}
+	known := stored.content
+	if err := cmp.Or(known.Manifest.CheckUnderstood(), CheckNotRolledBack(ctx, store, known)); err != nil {
+		return false, ignoreDamage(err)
+	}
+	known.witness = stored.compareWith(known)
+	_, err = RecreateManifest(ctx, store, &Verified{*known}, known.Manifest)
+	if errors.Is(err, register.ErrConflict) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // SupersedeManifest stores known again, in place of a fence or of a version to which the store has rolled back.
