@@ -18,9 +18,11 @@ func newVerifyCommand() *cobra.Command {
 		Long: `Check every retained object of a tenant and repair its chain.
 
 With --from-txid or --to-txid, it reads only what those txids and the latest one restore from.
+TENANT may be id:ID, for a deleted tenant whose name was reused.
 The exit code is 5 if damage was found, even though it was repaired.`,
-		Example: "  bilberry verify shop\n  bilberry verify shop --from-txid 4100 --to-txid 4200",
-		Args:    checkArgumentCount,
+		Example:     "  bilberry verify shop\n  bilberry verify shop --from-txid 4100 --to-txid 4200",
+		Annotations: map[string]string{acceptsIDAnnotation: "true"},
+		Args:        checkArgumentCount,
 	}
 	// String flags, because pflag's integer flags read "010" as octal.
 	command.Flags().String("from-txid", "", "check from transaction `N` on (default: the oldest)")

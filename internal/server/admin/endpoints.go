@@ -38,7 +38,7 @@ func (h *Handler) ListEndpoints() []gateway.Endpoint {
 		{Pattern: "POST " + tenant + "/snapshot", Name: "snapshot", Serve: onOwner(h.newJobHandler(Tenant.Snapshot))},
 		{Pattern: "POST " + tenant + "/compact", Name: "compact", Serve: onOwner(h.newJobHandler(Tenant.Compact))},
 		{Pattern: "POST " + tenant + "/verify", Name: "verify", Query: expectedID, Body: gateway.ManifestBody, AllowsDeleted: true,
-			Serve: onOwner(h.serveVerify)},
+			AllowsID: true, Serve: onOwner(h.serveVerify)},
 		{Pattern: "POST " + tenant + "/move", Name: "move", Body: gateway.JSONBody, AllowsDeleted: true, Serve: onOwner(h.serveMove)},
 		{Pattern: "POST " + tenant + "/tokens", Name: "create_token", Access: owner, ForkRule: gateway.CreatorOnly,
 			Body: gateway.JSONBody, Serve: onOwner(h.serveCreateToken)},

@@ -126,7 +126,7 @@ paths:
     post:
       operationId: fork
       summary: Create a tenant from a point. An owner token suffices.
-      parameters: &async_with_id [{$ref: "#/components/parameters/prefer"}, *expected_id]
+      parameters: [{$ref: "#/components/parameters/prefer"}, *expected_id]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/ForkRequest"}}}}
       responses:
         "200": {description: The fork accepts writes., content: {application/json: {schema: {$ref: "#/components/schemas/ForkResult"}}}}
@@ -171,7 +171,7 @@ paths:
     post:
       operationId: verify
       summary: Check the retained objects and repair the chain.
-      parameters: *async_with_id
+      parameters: [*name_or_id, {$ref: "#/components/parameters/prefer"}, *expected_id]
       requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/VerifyRequest"}}}}
       responses:
         "200": {description: Checked., content: {application/json: {schema: {$ref: "#/components/schemas/VerifyResult"}}}}
