@@ -14,15 +14,15 @@ import (
 	"bilberry.dev/bilberry/internal/tools/devcluster"
 )
 
-// startWithDormantTenant returns the tenant "shop", its last state, and a time after its deletion.
-func startWithDormantTenant(t *testing.T) (f *fixture, id chain.TenantID, last state, deletedAt time.Time) {
+// startWithDormantTenant returns the tenant "shop", its last state, and the start of its dormancy,
+// which is the last time that a mirror resolves.
+func startWithDormantTenant(t *testing.T) (f *fixture, id chain.TenantID, last state, dormantAt time.Time) {
 	f = startPortableFixture(t, devcluster.Options{
 		NodeCount: 1, OnExit: ignoreExit, Settings: map[string]string{"dormant_after": "1s"},
 	})
 	id = f.createTenant("shop")
 	last = f.insertRows("shop", 2)
 	f.requireSuccess(f.admin.DeleteTenant(t.Context(), "shop"))
-	deletedAt = time.Now()
 	f.waitUntil(func() error {
 		if !f.readSourceManifest(id).IsDormant() {
 			return errors.New("the tenant is not dormant")
@@ -30,7 +30,7 @@ func startWithDormantTenant(t *testing.T) (f *fixture, id chain.TenantID, last s
 		return nil
 	})
 	f.mirrorOnce()
-	return f, id, last, deletedAt
+	return f, id, last, f.readSourceManifest(id).DormantAt.AsTime()
 }
 
 func (f *fixture) requireUndeletion(expected state) {
@@ -46,18 +46,18 @@ func (f *fixture) requireUndeletion(expected state) {
 }
 
 func TestDormantTenantIsMirroredAndRecovered(t *testing.T) {
-	f, id, last, deletedAt := startWithDormantTenant(t)
-	restored, err := f.restoreFrom(f.Info.Store, "shop", selectTime(deletedAt)...)
+	f, id, last, dormantAt := startWithDormantTenant(t)
+	restored, err := f.restoreFrom(f.Info.Store, "shop", selectTime(dormantAt)...)
 	require.NoError(t, err)
 	require.Equal(t, last, restored)
-	f.requireRestore(last, "shop", selectTime(deletedAt)...)
+	f.requireRestore(last, "shop", selectTime(dormantAt)...)
 
 	f.destroyCluster()
 	tenant := findTenant(f.recoverTarget(), id)
 	require.Equal(t, recovery.StateDeleted, tenant.State)
 	require.Equal(t, last.Txid, tenant.LastTxid)
 	f.startRecoveredCluster(1, nil)
-	f.requireRestore(last, "shop", selectTime(deletedAt)...)
+	f.requireRestore(last, "shop", selectTime(dormantAt)...)
 	f.requireUndeletion(last)
 }
 
