@@ -123,7 +123,7 @@ func TestDamagedLocalFileIsRebuiltFromTheBackup(t *testing.T) {
 
 func TestTenantWithADamagedBackupWaitsForTheNodeThatHasItsFiles(t *testing.T) {
 	f := startFixture(t, 3, fastFailover)
-	f.createTenant("damaged")
+	f.importEmptyTenant("damaged")
 	f.createTenant("intact")
 	expected := f.insertRow("damaged", 10_000)
 	f.syncTenant("damaged")

@@ -24,7 +24,8 @@ func (f *fixture) countSnapshotUploads() int64 {
 
 func TestKilledNodesLoseNoWriteAndUploadNoSnapshot(t *testing.T) {
 	f := startFixture(t, 3, nil)
-	load := f.startLoad(f.createTenants(3))
+	f.importEmptyTenant("imported") // A creation uploads no snapshot.
+	load := f.startLoad(append(f.createTenants(3), "imported"))
 	uploadCount := f.countSnapshotUploads()
 	require.Positive(t, uploadCount)
 	for _, node := range f.Nodes {

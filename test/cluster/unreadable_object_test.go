@@ -49,7 +49,7 @@ func TestArchivedObjectIsRepaired(t *testing.T) {
 // checkRecoveryFromUnreadableObjects damages a tenant's two snapshots in turn, and a copy of its manifest.
 func (f *fixture) checkRecoveryFromUnreadableObjects(rowSize int, damage func(bucketKey string)) {
 	t, ctx, store := f.t, f.t.Context(), f.openStore()
-	f.createTenant("shop")
+	f.importEmptyTenant("shop") // A created tenant's first snapshot has no object.
 	old := f.export("shop")
 	f.insertRow("shop", rowSize)
 	f.syncTenant("shop")
