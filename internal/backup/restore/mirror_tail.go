@@ -10,6 +10,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/mirrorindex"
 	"bilberry.dev/bilberry/internal/log/stream"
@@ -32,7 +33,9 @@ func NewMirrorTails(store objectstore.Store) *MirrorTails {
 func (t *MirrorTails) readIndex(ctx context.Context, id chain.StreamID) (*mirrorindex.Index, error) {
 	t.mutex.Lock()
 	if t.indexes[id] == nil {
-		t.indexes[id] = sync.OnceValues(func() (*mirrorindex.Index, error) { return catalog.ReadMirrorIndex(ctx, t.store, id) })
+		t.indexes[id] = parallel.Start(func() (*mirrorindex.Index, error) {
+			return catalog.ReadMirrorIndex(ctx, t.store, id)
+		})
 	}
 	read := t.indexes[id]
 	t.mutex.Unlock()
