@@ -189,6 +189,9 @@ func (c *testCluster) openEpoch() {
 	c.writer = writer
 	c.leader, err = owner.StartLeader(c.id, epoch, replicas, writer.SetReplicas)
 	require.NoError(c.t, err)
+	// The service forgets a sealed leader, whose log could otherwise write while its directory is removed.
+	leader := c.leader
+	c.t.Cleanup(func() { _ = leader.Close() })
 }
 
 func (c *testCluster) appendEntry() (chain.TenantID, uint64) {
