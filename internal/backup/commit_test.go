@@ -116,6 +116,11 @@ func TestIdleTenantsUseNoGoroutineAndWriteOnlyForVerification(t *testing.T) {
 			runtime.ReadMemStats(&stats)
 			return int64(stats.HeapAlloc), runtime.NumGoroutine()
 		}
+		// The runtime keeps the descriptor of each ended goroutine for reuse, which is no tenant's memory.
+		for range 2 * tenantCount {
+			go time.Sleep(time.Nanosecond)
+		}
+		advanceClock(time.Microsecond)
 		heapBefore, goroutinesBefore := measureUsage()
 		for _, d := range n.databases {
 			current, err := catalog.ReadVerified(n.ctx, n.store, d.id)
@@ -132,6 +137,8 @@ func TestIdleTenantsUseNoGoroutineAndWriteOnlyForVerification(t *testing.T) {
 		n.store.SetHook(func(_ context.Context, request memstore.Request, apply func() error) error {
 			if request.Method == http.MethodPut {
 				putCount.Add(1)
+				// Otherwise a scrub and a sample that are due together record one time, in one write.
+				time.Sleep(time.Nanosecond)
 			}
 			return apply()
 		})
