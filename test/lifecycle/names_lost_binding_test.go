@@ -61,6 +61,7 @@ func TestPendingForkWithACommitIsNotDeletedWhenItsLostNameIsReused(t *testing.T)
 		fork := f.createUnindexedFork()
 		f.requireSuccess(f.admin.ExecuteSQL(f.ctx, fork.Name, "INSERT INTO items VALUES (1)"))
 		f.reusePendingName(fork)
+		time.Sleep(2 * time.Minute) // A tail is compacted after up to 1.25 times compaction_interval.
 
 		current := f.readManifestOf(fork.ID)
 		require.False(f.t, current.IsDeleted())
