@@ -39,6 +39,8 @@ type Health struct {
 	// Ready is true once the node has recovered and serves requests.
 	Ready          bool `json:"ready"`
 	StoreAvailable bool `json:"store_available"`
+	// LacksReplica is true while no log replica answers, so that every request for the node's tenants fails.
+	LacksReplica bool `json:"lacks_replica,omitempty"`
 	// Problems describes each condition that needs attention, without tenant names.
 	Problems List[string] `json:"problems"`
 	// WaitingTenants names the tenants that the node cannot give an owner, because a log cannot be
@@ -108,6 +110,9 @@ type Fleet struct {
 	// IncompleteCount counts the tenants with a retained txid that does not restore. Incomplete has the first of their names.
 	IncompleteCount int          `json:"incomplete_count"`
 	Incomplete      List[string] `json:"incomplete"`
+	// DownCount counts the tenants of the nodes with Health.LacksReplica. Down has the first of their names.
+	DownCount int      `json:"down_count,omitempty"`
+	Down      []string `json:"down,omitempty"`
 	// Mirrors is empty in the summary of one node.
 	Mirrors []FleetMirror `json:"mirrors,omitempty"`
 }

@@ -20,7 +20,7 @@ const (
 	fleetNodeTimeout      = 3 * time.Second
 	maxWorstTenants       = 20
 	maxUnprotectedTenants = 100
-	maxIncompleteTenants  = 100
+	maxListedNames        = 100
 )
 
 // lagBounds holds the upper bounds, in seconds, of all lag buckets but the last.
@@ -77,7 +77,8 @@ func (h *Handler) fetchSummary(ctx context.Context, node adminapi.Node) adminapi
 
 // summarizeNode returns a summary whose size does not depend on the number of tenants.
 func (h *Handler) summarizeNode(ctx context.Context) adminapi.Fleet {
-	summary := newSummary()
+	summary, node := newSummary(), h.backend.NodeStatus()
+	node.Health = h.backend.Health(ctx)
 	for _, status := range h.backend.LocalStatuses() {
 		if status.DeletedAt != nil {
 			continue
@@ -97,9 +98,11 @@ func (h *Handler) summarizeNode(ctx context.Context) adminapi.Fleet {
 			summary.IncompleteCount++
 			summary.Incomplete = append(summary.Incomplete, status.Name)
 		}
+		if node.Health.LacksReplica {
+			summary.DownCount++
+			summary.Down = append(summary.Down, status.Name)
+		}
 	}
-	node := h.backend.NodeStatus()
-	node.Health = h.backend.Health(ctx)
 	summary.Nodes = []adminapi.FleetNode{{NodeStatus: node, Time: time.Now().UTC()}}
 	return truncateSummary(summary)
 }
@@ -110,11 +113,13 @@ func mergeSummaries(summaries []adminapi.Fleet) adminapi.Fleet {
 		merged.TenantCount += summary.TenantCount
 		merged.UnprotectedCount += summary.UnprotectedCount
 		merged.IncompleteCount += summary.IncompleteCount
+		merged.DownCount += summary.DownCount
 		merged.SizeBytes += summary.SizeBytes
 		merged.Nodes = append(merged.Nodes, summary.Nodes...)
 		merged.Worst = append(merged.Worst, summary.Worst...)
 		merged.Unprotected = append(merged.Unprotected, summary.Unprotected...)
 		merged.Incomplete = append(merged.Incomplete, summary.Incomplete...)
+		merged.Down = append(merged.Down, summary.Down...)
 		for _, bucket := range summary.Lag {
 			merged.Lag[findLagBucket(bucket.MaxSeconds)].TenantCount += bucket.TenantCount
 		}
@@ -150,9 +155,13 @@ func findLagBucket(lagSeconds *float64) int {
 func truncateSummary(summary adminapi.Fleet) adminapi.Fleet {
 	summary.Worst = selectHighestLag(summary.Worst, maxWorstTenants)
 	summary.Unprotected = selectHighestLag(summary.Unprotected, maxUnprotectedTenants)
-	slices.Sort(summary.Incomplete)
-	summary.Incomplete = summary.Incomplete[:min(len(summary.Incomplete), maxIncompleteTenants)]
+	summary.Incomplete, summary.Down = selectFirstNames(summary.Incomplete), selectFirstNames(summary.Down)
 	return summary
+}
+
+func selectFirstNames(names []string) []string {
+	slices.Sort(names)
+	return names[:min(len(names), maxListedNames)]
 }
 
 func selectHighestLag(statuses []adminapi.TenantStatus, limit int) []adminapi.TenantStatus {

@@ -566,6 +566,7 @@ components:
       properties:
         ready: *boolean
         store_available: *boolean
+        lacks_replica: {type: boolean, description: "Set while no log replica answers, so that the tenants of the node are down."}
         problems: &strings {type: array, items: *string}
         waiting_tenants: {type: array, items: *string, description: The tenants that are down because a log cannot be recovered or their backups are damaged. Needs the admin token.}
     RemoveNodeRequest: {type: object, required: [confirm], properties: {confirm: {type: string, description: The node id.}}}
@@ -620,6 +621,8 @@ components:
         unprotected: {type: array, maxItems: 100, items: *tenant_status}
         incomplete_count: *integer
         incomplete: {type: array, maxItems: 100, items: *string, description: "Names of tenants with a txid that is lost, or awaits its repair."}
+        down_count: *integer
+        down: {type: array, maxItems: 100, items: *string, description: Names of the tenants of nodes whose health has lacks_replica.}
         mirrors: {type: array, items: {$ref: "#/components/schemas/FleetMirror"}, description: One for each of the node's mirror_urls.}
     FleetMirror:
       type: object

@@ -50,9 +50,18 @@ func (n *node) checkStore(ctx context.Context) (isReachable, hasIndex bool) {
 	return check.reachable, check.hasIndex
 }
 
+// lacksReplica reports whether no log replica answers. It sends no request while one keeps up.
+func (n *node) lacksReplica(ctx context.Context) bool {
+	current := n.current.Load()
+	return current != nil && n.config.LogReplicas > 0 && len(current.Leader.Stats().HealthyReplicas) == 0 &&
+		current.Leader.WaitForRecentAnswer(ctx, storeCheckTimeout) != nil
+}
+
 func (b backend) Health(ctx context.Context) adminapi.Health {
+	lacksReplica := make(chan bool, 1)
+	go func() { lacksReplica <- b.lacksReplica(ctx) }()
 	isReachable, hasIndex := b.checkStore(ctx)
-	health := adminapi.Health{StoreAvailable: isReachable && b.store.IsHealthy()}
+	health := adminapi.Health{StoreAvailable: isReachable && b.store.IsHealthy(), LacksReplica: <-lacksReplica}
 	if !health.StoreAvailable {
 		health.Problems = append(health.Problems, "the object store is unavailable")
 	} else if !hasIndex {
