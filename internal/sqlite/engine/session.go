@@ -23,6 +23,7 @@ type Session struct {
 	isReadOnly      bool
 	clientID        string                           // see SetClientID
 	isMathMigration bool                             // see migrateMath
+	maintenance     *Maintenance                     // see StartMaintenance
 	statement       atomic.Pointer[statementContext] // nil between statements
 
 	mutex           contextutil.Mutex
@@ -186,6 +187,10 @@ func (s *Session) endTransaction() {
 // extendTransaction starts the timeout for the transaction's next statement.
 func (s *Session) extendTransaction() {
 	limits, now := s.database.options.Limits, time.Now()
+	if s.maintenance != nil {
+		s.transaction.isOpen = true
+		return
+	}
 	if !s.transaction.isOpen {
 		s.transaction.isOpen = true
 		s.transaction.deadline = now.Add(transactionLifetimeFactor*limits.QueryTimeout + limits.TransactionTimeout)
@@ -218,7 +223,7 @@ func (s *Session) expireIdleTransaction() {
 func (s *Session) checkOpen() error {
 	if s.database.isClosed.Load() {
 		s.closeLocked(errDatabaseClosed)
-	} else if s.transaction.isOpen && time.Until(s.transaction.deadline) < 0 {
+	} else if s.transaction.isOpen && s.maintenance == nil && time.Until(s.transaction.deadline) < 0 {
 		s.closeLocked(newError(CodeTransactionTimeout, "the transaction was rolled back because it was open for more than %s",
 			transactionLifetimeFactor*s.database.options.Limits.QueryTimeout))
 	}

@@ -71,7 +71,7 @@ func (f *tempFile) WriteAt(data []byte, offset int64) (int, error) {
 
 func (f *tempFile) grow(size int64) error {
 	main := &f.files.main
-	limit := main.database.options.Limits.MaxTempBytes + tempBytesPerDatabaseByte*main.getByteCount()
+	limit := main.database.options.Limits.MaxTempBytes + f.files.extraTempBytes + tempBytesPerDatabaseByte*main.getByteCount()
 	// The size of the database bounds the rollback journal, so limit does not apply to it.
 	if f != &f.files.journal && f.files.tempBytes+size-f.size > limit {
 		return newError(CodeFull, "temporary files exceed the limit of %d bytes", limit)

@@ -25,6 +25,8 @@ type fileSystem struct {
 	getTask   func() *timeslice.Task
 	journal   tempFile // reused by every transaction, with its buffer
 	tempBytes int64    // total size of the open temporary files
+	// extraTempBytes is Maintenance.TempBytes.
+	extraTempBytes int64
 	// tempSpace covers the temporary files that are on disk, whose total size is diskBytes.
 	tempSpace                *resource.Reservation
 	diskBytes, reservedBytes int64

@@ -31,10 +31,21 @@ func (t Token) Name() string {
 // ScanTokens yields the tokens of sql, without white space and comments.
 func ScanTokens(sql string) iter.Seq[Token] {
 	return func(yield func(Token) bool) {
+		for _, token := range LocateTokens(sql) {
+			if !yield(token) {
+				return
+			}
+		}
+	}
+}
+
+// LocateTokens is ScanTokens with the offset of each token in sql.
+func LocateTokens(sql string) iter.Seq2[int, Token] {
+	return func(yield func(int, Token) bool) {
 		data := []byte(sql)
 		for offset := 0; offset < len(data); {
 			kind, length := readToken(data[offset:])
-			if (kind == tokenOther || kind == tokenSemicolon) && !yield(Token(sql[offset:offset+length])) {
+			if (kind == tokenOther || kind == tokenSemicolon) && !yield(offset, Token(sql[offset:offset+length])) {
 				return
 			}
 			offset += length

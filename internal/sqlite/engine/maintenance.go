@@ -1,0 +1,68 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ncruces/go-sqlite3"
+)
+
+// maintenanceCacheDivisor divides Limits.MemoryBytes into the page cache of each database of a maintenance session.
+const maintenanceCacheDivisor = 16
+
+// Maintenance configures a session whose statements the node itself writes.
+type Maintenance struct {
+	// TempBytes is added to the limit of the session's temporary files.
+	TempBytes int64
+}
+
+// StartMaintenance must precede the session's first statement. The session then keeps one connection, which no other
+// session reuses. It fires only temporary triggers, enforces no foreign key, may write the shadow tables of virtual
+// tables, and has no transaction timeout. It must never run a client's statements.
+func (s *Session) StartMaintenance(ctx context.Context, maintenance Maintenance) error {
+	return s.runGuarded(ctx, EffectRead, func(ctx context.Context) error {
+		call := execution{session: s}
+		if err := call.connect(ctx); err != nil {
+			return err
+		}
+		c := s.connection
+		s.maintenance, c.hasSessionState, c.files.extraTempBytes = &maintenance, true, maintenance.TempBytes
+		c.setForeignKeys(false)
+		_, triggerError := c.sqlite.Config(sqlite3.DBCONFIG_ENABLE_TRIGGER, false)
+		_, defensiveError := c.sqlite.Config(sqlite3.DBCONFIG_DEFENSIVE, false)
+		cacheKiB := s.database.options.Limits.MemoryBytes / maintenanceCacheDivisor >> 10
+		return errors.Join(triggerError, defensiveError,
+			c.executeInternal(fmt.Sprintf("PRAGMA main.cache_size=-%d; PRAGMA temp.cache_size=-%[1]d", cacheKiB)))
+	})
+}
+
+// ForeignKey describes a foreign key of the main database. Child and Parent are table names in the form of FoldName.
+type ForeignKey struct {
+	Child, Parent string
+	ChildColumns  []string
+	// ParentColumns is nil if the parent table or one of its columns does not exist.
+	ParentColumns []string
+	// OrphanQuery selects one text for each child row without a parent, which encodes the values of ChildColumns.
+	OrphanQuery string
+}
+
+// ListForeignKeys returns the foreign keys of the main database.
+func (s *Session) ListForeignKeys(ctx context.Context) (result []ForeignKey, err error) {
+	keys, err := listForeignKeys(func(sql string, visit func([]string) error) error {
+		_, err := s.Execute(ctx, &Statement{SQL: sql}, textRowWriter(visit))
+		return err
+	})
+	for _, key := range keys {
+		listed := ForeignKey{Child: key.child, Parent: key.parent, ChildColumns: key.childColumns, OrphanQuery: key.buildOrphanQuery()}
+		if !slices.Contains(key.parentColumns, "") {
+			listed.ParentColumns = key.parentColumns
+		}
+		result = append(result, listed)
+	}
+	return result, err
+}
+
+// FoldName returns the form in which SQLite compares names.
+func FoldName(name string) string { return foldName(name) }
