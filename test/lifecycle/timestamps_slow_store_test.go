@@ -73,12 +73,26 @@ func TestShortPauseThatSlowAnswersHideSelectsNoOtherCommit(t *testing.T) {
 		inPause := timeSample{chain.Now().Add(time.Millisecond), l.samples[1].txid}
 		l.commitWithoutSync()
 		time.Sleep(time.Minute)
-		var violation error
-		for attempt := 0; attempt < 100 && violation == nil; attempt++ {
-			violation = l.findWrongAnswer(inPause)
+		for range 100 {
+			require.NoError(l.t, l.findWrongAnswer(inPause))
 			time.Sleep(time.Second)
 		}
-		knownbug.ExpectFailure(l.t, "t100", `selects txid \d+, expected`, violation)
+	})
+}
+
+// Most answers of such a store leave a pause of just over a second possible, and so its packs unchecked.
+func TestStoreWhoseClockIsAheadResolvesTheTimeOfEachNewCommit(t *testing.T) {
+	runTimeline(t, 3, func(l *timeline) {
+		l.SetStoreClockOffset(700 * time.Millisecond)
+		time.Sleep(time.Minute)
+		for range 30 {
+			l.commitWithoutSync()
+			afterCommit, expectedTxid := chain.AtTime(chain.Now().Add(time.Millisecond)), l.waitForStatus().CommitTxid
+			receipt, err := l.admin.ResolvePoint(l.ctx, name, afterCommit)
+			require.NoError(l.t, err)
+			require.Equal(l.t, expectedTxid, receipt.Txid)
+			time.Sleep(137 * time.Millisecond)
+		}
 	})
 }
 

@@ -20,8 +20,8 @@ func (t *Tenant) ResolvePoint(ctx context.Context, point chain.Point) (chain.Pos
 	return t.resolvePoint(ctx, t.host.history.GetLimits(t.share).PointStore, point)
 }
 
-// resolvePoint waits for point to be published, and returns its position.
-func (t *Tenant) resolvePoint(ctx context.Context, store objectstore.Store, point chain.Point) (chain.Position, error) {
+// resolvePublishedPoint waits for point to be published, and returns its position.
+func (t *Tenant) resolvePublishedPoint(ctx context.Context, store objectstore.Store, point chain.Point) (chain.Position, error) {
 	if err := t.confirmServing(ctx); err != nil {
 		return chain.Position{}, err
 	}

@@ -18,6 +18,9 @@ import (
 // clockKeyName is an absent object of each stream. The answer to its GET request has the store's time.
 const clockKeyName = "clock"
 
+// clockRetryInterval separates the readings of the store's clock that precede an unchecked pack before format 5.
+const clockRetryInterval = 100 * time.Millisecond
+
 // clockCheck is how far readings of the store's clock have followed the log.
 type clockCheck struct {
 	// offset is the end of the log at startTime, when the last reading began.
@@ -88,10 +91,38 @@ func (p *publisher) addCheckedTimes(
 	ctx context.Context, next *pendingPack, startTime time.Time, checkedTime chain.Time,
 ) (chain.Time, error) {
 	recorder := p.options.TimeRecorder
+	if !p.mayStateTimes() {
+		p.holdUncheckedCommits(ctx, next, startTime, checkedTime)
+	}
 	if recorder.IsCheckedSince(startTime) {
 		return next.directory.ClosedTime, p.stateRanges(ctx, next, 0, recorder.ListUnstored())
 	}
 	return checkedTime, p.stateRanges(ctx, next, max(checkedTime, 1), recorder.ListUnstored())
+}
+
+// mayStateTimes reports whether packs have format 5, and so a pack.Times.
+func (p *publisher) mayStateTimes() bool {
+	return p.options.TimeRecorder.FormatGate.Allows(formatgate.RecordFormat) || p.writer.isInFormat5()
+}
+
+// holdUncheckedCommits gives the commits of next provisional ranges, unless an answer of the store checks them.
+// That writes each tenant's time record twice, so it first reads the store's clock in every phase of one second.
+func (p *publisher) holdUncheckedCommits(ctx context.Context, next *pendingPack, startTime time.Time, checkedTime chain.Time) {
+	recorder := p.options.TimeRecorder
+	retryEnd := time.Now().Add(clock.Resolution)
+	for !recorder.IsCheckedSince(startTime) {
+		lag := recorder.BoundUncheckedLag()
+		if lag == 0 {
+			return
+		}
+		if time.Now().After(retryEnd) || !contextutil.Sleep(ctx, clockRetryInterval) {
+			for _, event := range next.directory.Events {
+				recorder.HoldUnchecked(event.Tenant, checkedTime, event.Head.Time, lag)
+			}
+			return
+		}
+		recorder.ReadStoreClock(ctx, p.writer.id.KeyPrefix()+clockKeyName, time.Now())
+	}
 }
 
 // stateRanges sets the Times of next, or before format 5 writes the time records. No published pack has added.
@@ -107,7 +138,7 @@ func (p *publisher) stateRanges(
 	}
 	times := &pack.Times{Tenants: added, Writer: recorder.ListWriterRanges(closedTime), UncheckedAfter: uncheckedAfter}
 	next.addedRanges = added
-	if !recorder.FormatGate.Allows(formatgate.RecordFormat) && !p.writer.isInFormat5() {
+	if !p.mayStateTimes() {
 		return recorder.WriteRecords(ctx, times)
 	}
 	if uncheckedAfter != 0 {

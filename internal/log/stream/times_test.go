@@ -3,6 +3,7 @@ package stream_test
 import (
 	"context"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -23,7 +24,11 @@ type faultyClock struct {
 	timerecord.Clock
 	ranges      atomic.Pointer[[]clock.UncertainRange]
 	isUnchecked atomic.Bool
+	// maxLag is how far the last answer of the store allows the clock to be behind, in nanoseconds.
+	maxLag atomic.Int64
 }
+
+func (c *faultyClock) BoundTrueTime() chain.Time { return c.Now().Add(time.Duration(c.maxLag.Load())) }
 
 func (c *faultyClock) ListUncertainRanges() []clock.UncertainRange {
 	return append([]clock.UncertainRange(nil), *c.ranges.Load()...)
@@ -160,6 +165,38 @@ func TestRangeOfATenantThatHasLeftReachesItsManifest(t *testing.T) {
 				}
 				require.Equal(f, expected, f.waitForManifests())
 				require.Empty(f, f.readTail(tenant).UncertainTimes)
+			})
+		})
+	}
+}
+
+func TestFormat4GivesUncheckedCommitsARangeUntilTheStoreChecksThem(t *testing.T) {
+	const maxLag = 1500 * time.Millisecond
+	for label, uncheckedDuration := range map[string]time.Duration{"slow store": time.Minute, "one slow answer": 300 * time.Millisecond} {
+		t.Run(label, func(t *testing.T) {
+			runWithRecorder(t, formatgate.RecordFormat-1, func(f *timedFixture) {
+				tenant := f.attachTenant()
+				f.waitUntilIdle()
+				f.clock.isUnchecked.Store(true)
+				f.clock.maxLag.Store(int64(maxLag))
+				time.AfterFunc(uncheckedDuration, func() { f.clock.isUnchecked.Store(false) })
+				f.commitObserved(tenant)
+				require.NoError(f, f.writer.WaitPublished(f.Context(), tenant.id, 1))
+				isInPause := func(r clock.UncertainRange) bool {
+					return r.First <= tenant.head.Time && tenant.head.Time <= r.Last && r.Offset == maxLag && r.Affects(tenant.head.Time+1)
+				}
+				ranges, err := timerecord.ReadRanges(f.Context(), f.store, tenant.id)
+				require.NoError(f, err)
+				if uncheckedDuration < clock.Resolution {
+					require.Empty(f, f.listKeys("time-"))
+				} else {
+					require.True(f, slices.ContainsFunc(ranges, isInPause), "%v", ranges)
+				}
+
+				advanceTime(2 * time.Minute)
+				ranges, err = timerecord.ReadRanges(f.Context(), f.store, tenant.id)
+				require.NoError(f, err)
+				require.False(f, slices.ContainsFunc(ranges, isInPause), "%v", ranges)
 			})
 		})
 	}

@@ -27,7 +27,7 @@ type uncheckedSpan struct {
 	UncheckedCommits
 	// since is when the node read ClockTime or received it.
 	since Moment
-	// isInherited is set for the commits of a former owner.
+	// isInherited is set for the commits of a former owner, and for those of HoldUnchecked. They have a provisional range.
 	isInherited bool
 }
 
@@ -71,6 +71,19 @@ func (r *Recorder) InheritUnchecked(tenant chain.TenantID, unchecked []Unchecked
 	for _, commits := range unchecked {
 		span := uncheckedSpan{UncheckedCommits: commits, since: received, isInherited: true}
 		r.markChanged(tenant, received.time).addUnchecked(span)
+	}
+}
+
+// HoldUnchecked gives the commits of tenant after uncheckedAfter and through headTime a provisional range
+// until the store has checked the clock. It serves packs before format 5, which cannot state an unchecked lag.
+func (r *Recorder) HoldUnchecked(tenant chain.TenantID, uncheckedAfter, headTime chain.Time, maxLag time.Duration) {
+	now := r.ReadMoment()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	times := r.markChanged(tenant, headTime)
+	if first := max(uncheckedAfter, times.uncheckedEnd) + 1; first <= headTime {
+		commits := UncheckedCommits{first, headTime, maxLag, now.time}
+		times.addUnchecked(uncheckedSpan{UncheckedCommits: commits, since: now, isInherited: true})
 	}
 }
 

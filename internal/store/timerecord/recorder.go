@@ -20,9 +20,6 @@ const (
 	tenantLifetime = 30 * 24 * time.Hour
 	// fullScanInterval is how often tenants are examined although no range has changed.
 	fullScanInterval = time.Hour
-	// maxUnstatedLag is the bound that a fast answer gives if the store's second changes during its request.
-	// Stating such a lag would refuse recent timestamps on a healthy store.
-	maxUnstatedLag = clock.MaxUnnoticedPause + clock.Resolution
 )
 
 // Clock is what a Recorder needs of a clock.Bounded.
@@ -228,10 +225,19 @@ func (r *Recorder) ListWriterRanges(closedTime chain.Time) []clock.UncertainRang
 // ListUncheckedRanges returns the element of pack.Times.Writer that bounds the lag of the commits after uncheckedAfter,
 // if it needs one. It follows an answer of the store to a request that was sent after those commits.
 func (r *Recorder) ListUncheckedRanges(uncheckedAfter chain.Time) []clock.UncertainRange {
-	now := r.Now()
-	lag := time.Duration(r.BoundTrueTime() - now)
-	if lag <= maxUnstatedLag {
+	lag := r.BoundUncheckedLag()
+	if lag == 0 {
 		return nil
 	}
 	return []clock.UncertainRange{{First: uncheckedAfter + 1, Last: math.MaxInt64, Offset: lag}}
+}
+
+// BoundUncheckedLag returns how far the last answer of the store allows the node's clock to be behind,
+// or zero if that is within the tolerance.
+func (r *Recorder) BoundUncheckedLag() time.Duration {
+	now := r.Now()
+	if lag := time.Duration(r.BoundTrueTime() - now); lag > clock.MaxUnnoticedPause {
+		return lag
+	}
+	return 0
 }
