@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -26,6 +27,8 @@ Afterwards start nodes with empty data directories and the original's token_keys
 	}
 	isDryRun := command.Flags().Bool("dry-run", false, "report what each tenant would keep, and change nothing")
 	isForced := command.Flags().Bool("force", false, "confirm that no node uses this store, and that it ends as a mirror")
+	heldIDs := command.Flags().StringSlice("held-name", nil, "ids of deleted tenants that held their names, if the command asks")
+	abortedIDs := command.Flags().StringSlice("aborted-creation", nil, "ids of deleted tenants whose creation failed, if the command asks")
 	addStoreFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		// The default store is that of a running cluster.
@@ -36,6 +39,10 @@ Afterwards start nodes with empty data directories and the original's token_keys
 		case !*isDryRun && !*isForced:
 			return newUsageError("a recovery cannot be undone; preview it with --dry-run, or confirm it with --force")
 		}
+		decisions, err := parseNameDecisions(*heldIDs, *abortedIDs)
+		if err != nil {
+			return err
+		}
 		store, err := openStore(command)
 		if err != nil {
 			return err
@@ -43,9 +50,9 @@ Afterwards start nodes with empty data directories and the original's token_keys
 		ctx, stopProgressBar := startProgressBar(command)
 		var report recovery.Report
 		if *isDryRun {
-			report, err = recovery.Preview(ctx, store, storeURL)
+			report, err = recovery.Preview(ctx, store, storeURL, decisions...)
 		} else {
-			report, err = recovery.Recover(ctx, store, storeURL)
+			report, err = recovery.Recover(ctx, store, storeURL, decisions...)
 		}
 		if stopProgressBar(); err != nil {
 			return convertErrorKey(store, err)
@@ -53,6 +60,17 @@ Afterwards start nodes with empty data directories and the original's token_keys
 		return printResult(command, report, "%s", formatRecoveryReport(report, *isDryRun))
 	}
 	return command
+}
+
+func parseNameDecisions(heldIDs, abortedIDs []string) (decisions []recovery.NameDecision, _ error) {
+	for index, text := range slices.Concat(heldIDs, abortedIDs) {
+		decision := recovery.NameDecision{HasHeldName: index < len(heldIDs)}
+		if err := decision.Tenant.UnmarshalText([]byte(strings.TrimPrefix(text, "id:"))); err != nil {
+			return nil, newUsageError("--held-name and --aborted-creation take tenant ids: %v", err)
+		}
+		decisions = append(decisions, decision)
+	}
+	return decisions, nil
 }
 
 func formatRecoveryReport(report recovery.Report, isDryRun bool) string {

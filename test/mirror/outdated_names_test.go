@@ -1,7 +1,6 @@
 package mirror_test
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -10,9 +9,9 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/recovery"
 	"bilberry.dev/bilberry/internal/store/catalog"
-	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 	"bilberry.dev/bilberry/internal/tools/devcluster"
 )
 
@@ -91,20 +90,44 @@ func TestRecoveryListsAFormat3TenantWithoutACommitWhoseBindingIsOutdated(t *test
 	require.Contains(t, f.listTargetTenantIDs(), former)
 }
 
-func TestRecoveryFindsTheNameOfAFormat3TenantWithoutACommitOrABinding(t *testing.T) {
-	f := startWithDeletedTenant(t)
-	f.copyObjects(f.listSourceKeys())
-	newest := f.createDeletedFork("shop")
-	require.NoError(t, f.Nodes[0].Stop())
-	f.copyObjectsExcept("name")
-	f.clearHeldName(newest)
-	require.Equal(t, recovery.StateDeleted, findTenant(f.recoverTarget(), newest).State)
+func TestRecoveryAsksWhetherAFormat3TenantWithoutACommitOrABindingHeldItsName(t *testing.T) {
+	for label, testCase := range map[string]struct {
+		name        string
+		hasHeldName bool
+	}{
+		"reused name":      {"shop", true},
+		"new name":         {"blog", true},
+		"aborted creation": {"shop", false},
+	} {
+		t.Run(label, func(t *testing.T) {
+			f := startWithDeletedTenant(t)
+			f.copyObjects(f.listSourceKeys())
+			former, newest := f.resolveTargetName("shop"), f.createDeletedFork(testCase.name)
+			require.NoError(t, f.Nodes[0].Stop())
+			f.copyObjectsExcept("name")
+			f.clearHeldName(newest)
+			recoverWith := func(decisions ...recovery.NameDecision) error {
+				_, err := recovery.Recover(t.Context(), f.openTarget(), "s3://recovered", decisions...)
+				return err
+			}
 
-	var violation error
-	if bound := f.resolveTargetName("shop"); bound != newest {
-		violation = fmt.Errorf("the name is bound to the former tenant %s, expected %s", bound, newest)
+			err := recoverWith()
+			require.Equal(t, failure.Conflict, failure.CodeOf(err), "%v", err)
+			require.ErrorContains(t, err, newest.String())
+			decision := recovery.NameDecision{Tenant: newest, HasHeldName: testCase.hasHeldName}
+			require.ErrorContains(t, recoverWith(decision, recovery.NameDecision{Tenant: former}), "already known")
+			require.ErrorContains(t, recoverWith(decision, recovery.NameDecision{Tenant: chain.NewTenantID()}), "no tenant with the id")
+			require.NoError(t, recoverWith(decision))
+
+			if testCase.hasHeldName {
+				require.Equal(t, newest, f.resolveTargetName(testCase.name))
+				require.Len(t, f.listTargetTenantIDs(), 3)
+			} else {
+				require.Equal(t, former, f.resolveTargetName(testCase.name))
+				require.NotContains(t, f.listTargetTenantIDs(), newest)
+			}
+		})
 	}
-	knownbug.ExpectFailure(t, "t61", "bound to the former tenant", violation)
 }
 
 func TestCopyWithOutdatedNamesUndeletesTheNewestTenantOfAName(t *testing.T) {

@@ -51,6 +51,9 @@ func (r *recovery) planNames(ctx context.Context) error {
 	if err := parallel.ForEach(ctx, r.listTenants(), concurrency, r.recordHeldName); err != nil {
 		return err
 	}
+	if err := r.applyNameDecisions(); err != nil {
+		return err
+	}
 	r.holders = map[string]*tenant{}
 	for _, t := range r.tenants {
 		if t.next == nil || !hasHeldName(t.next) {
@@ -64,6 +67,9 @@ func (r *recovery) planNames(ctx context.Context) error {
 		if t.next != nil && hasHeldName(t.next) && !t.next.IsDeleted() && r.holders[t.name] != t {
 			t.next.DeletedAt, t.next.HasHeldName, t.next.PendingName = r.now, true, nil
 		}
+	}
+	if err := r.checkHoldersKnown(); err != nil {
+		return err
 	}
 	return r.findTenantsWithoutManifest(ctx)
 }

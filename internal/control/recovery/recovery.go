@@ -37,7 +37,8 @@ type recovery struct {
 	// stream owns the tenants until nodes claim them. Its node id derives from the new cluster's id.
 	stream chain.StreamID
 	// now is a time of the store that follows the start of the recovery.
-	now chain.Time
+	now       chain.Time
+	decisions []NameDecision
 
 	formerStreams []chain.StreamID
 	remains       map[chain.StreamID]stream.Remains
@@ -52,7 +53,7 @@ func getRecoveryStream(record clusterrecord.Record) chain.StreamID {
 }
 
 // Preview returns what Recover would report, and needs only read access.
-func Preview(ctx context.Context, store objectstore.Store, storeURL string) (Report, error) {
+func Preview(ctx context.Context, store objectstore.Store, storeURL string, decisions ...NameDecision) (Report, error) {
 	stored, isFinished, err := readRecord(ctx, store, storeURL)
 	if err != nil || isFinished {
 		return reportFinished(ctx, store, stored.Record, err)
@@ -61,7 +62,7 @@ func Preview(ctx context.Context, store objectstore.Store, storeURL string) (Rep
 	if record.State != clusterrecord.StateRecovering {
 		record = record.NewRecoveryRecord()
 	}
-	r := &recovery{store: store, stream: getRecoveryStream(record), now: chain.TimeOf(time.Now())}
+	r := &recovery{store: store, stream: getRecoveryStream(record), now: chain.TimeOf(time.Now()), decisions: decisions}
 	if err := r.plan(ctx); err != nil {
 		return Report{}, err
 	}
@@ -69,7 +70,7 @@ func Preview(ctx context.Context, store objectstore.Store, storeURL string) (Rep
 }
 
 // Recover makes the bucket at storeURL a new, active cluster. It refuses the bucket that a cluster has activated.
-func Recover(ctx context.Context, store objectstore.Store, storeURL string) (Report, error) {
+func Recover(ctx context.Context, store objectstore.Store, storeURL string, decisions ...NameDecision) (Report, error) {
 	stored, isFinished, err := readRecord(ctx, store, storeURL)
 	if err != nil || isFinished {
 		return reportFinished(ctx, store, stored.Record, err)
@@ -89,7 +90,7 @@ func Recover(ctx context.Context, store objectstore.Store, storeURL string) (Rep
 	}
 	var r *recovery
 	for range maxAttemptCount {
-		r = &recovery{store: guarded, stream: getRecoveryStream(stored.Record), now: now}
+		r = &recovery{store: guarded, stream: getRecoveryStream(stored.Record), now: now, decisions: decisions}
 		if err = r.plan(ctx); err == nil {
 			err = r.commit(ctx)
 		}

@@ -79,6 +79,11 @@ func RepairDeletedName(
 	return true, err
 }
 
+// IsFailedCreation reports whether deleted records a refused or aborted creation. Before format 4 an aborted one has no record.
+func IsFailedCreation(deleted *manifest.Manifest) bool {
+	return deleted.IsCreationAborted || deleted.Retention.IsExplicit && deleted.Retention.Period <= RefusedCreationRetention
+}
+
 // showsEarlierHolder reports whether the store shows that deleted has held its name. bound and resolveErr are from ResolveName.
 func showsEarlierHolder(
 	ctx context.Context, store objectstore.Store, deleted *manifest.Manifest, bound chain.TenantID, resolveErr error,
@@ -91,7 +96,7 @@ func showsEarlierHolder(
 		return false, resolveErr
 	}
 	// Times cannot exclude a refused or aborted creation: the name may have been reused since, and two clocks may differ.
-	if deleted.IsCreationAborted || deleted.Retention.IsExplicit && deleted.Retention.Period <= RefusedCreationRetention {
+	if IsFailedCreation(deleted) {
 		return false, nil
 	}
 	// The winner of a race for the name was created before the loser was deleted.
