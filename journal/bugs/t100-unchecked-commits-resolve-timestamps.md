@@ -12,8 +12,11 @@
 |-|-|
 | Readers refuse every unchecked commit | A store that is always slow would resolve no new timestamp, even of an idle tenant. |
 | A provisional range for each tenant, as in a move | Two manifest writes for each tenant that commits. |
-| State every lag | A fast answer gives a bound of up to 2.1 s if the store's second changes during the request. A healthy store would refuse recent timestamps. |
+| State only a lag of over 2.1 s, the first fix | It spared a store whose clock is slightly ahead, but left a pause of 1.1 to 2.1 s a wrong answer. |
+| Read the clock again before each unchecked pack | With a store 0.5 s ahead, that delays packs by up to 0.4 s. |
 
-**Open:** A bound of at most 2.1 s is not stated, which exceeds the tolerance by a second. Packs of format 4 have no such range.
+Every lag of over 1.1 s is now stated. With a store 0.7 s ahead, that alone refused the time of a new commit. So the owner publishes further packs for up to 2 s before it refuses a timestamp of an unchecked stream. Other resolutions pay nothing.
 
-**Test:** `test/lifecycle/timestamps_slow_store_test.go`. `TestShortPauseThatSlowAnswersHideSelectsNoOtherCommit` is expected to fail.
+Packs of format 4 have no such range. During an upgrade, the writer therefore does read the clock again for a second, and then gives each tenant in the pack a provisional range in its time record.
+
+**Tests:** `test/lifecycle/timestamps_slow_store_test.go`, `TestFormat4GivesUncheckedCommitsARangeUntilTheStoreChecksThem`.

@@ -10,6 +10,6 @@
 
 **Cost:** One name lookup for each deleted tenant without other evidence.
 
-**Open (t61):** If the copy's names also predate that tenant, the copy equals a complete one in which a crash interrupted the creation. There the former tenant must keep the name, so the binding stays.
+**Fix (t61):** If the copy's names also predate that tenant, the copy equals a complete one in which a crash interrupted the creation. Either guess gives one of them another tenant's data. The recovery now refuses if such a tenant would take the name, and records the operator's answer in the manifest. Leaving the name unbound would need no answer, but would say that a tenant does not exist.
 
-**Tests:** `TestRecoveryKeepsTheNameOfAFormat3TenantWithoutACommit`, `TestRecoveryListsAFormat3TenantWithoutACommitWhoseBindingIsOutdated`. `TestRecoveryFindsTheNameOfAFormat3TenantWithoutACommitOrABinding` is expected to fail.
+**Tests:** `test/mirror/outdated_names_test.go`.
