@@ -36,6 +36,16 @@ type Record struct {
 	HasHashes bool
 	// TruncatedHash, on the Final part, is the sum of Checksum.Lo of the pages that the transaction removed.
 	TruncatedHash uint64
+	// Summary, on the Final part, is zero unless the commit was described. It needs format 5.
+	Summary Summary
+}
+
+// Summary describes a commit for the commit log. No restore depends on it.
+type Summary struct {
+	// Changes is encoded by package commitlog. It is empty only in the zero Summary.
+	Changes string
+	// PageCount is the number of pages that the commit has changed.
+	PageCount uint32
 }
 
 // Records yields whole transactions in txid order and ends after the first

@@ -22,10 +22,12 @@ const (
 
 	plainVersion  = 1
 	columnVersion = 2
-	headerSize    = 47
-	checksumSize  = 8
-	codecNone     = 0
-	codecZstd     = 1
+	// summaryVersion is columnVersion with commit summaries, or their bounds, in a further column.
+	summaryVersion = 3
+	headerSize     = 47
+	checksumSize   = 8
+	codecNone      = 0
+	codecZstd      = 1
 )
 
 // Kind identifies the payload of a block.
@@ -128,9 +130,9 @@ func Parse(data []byte) (Block, error) {
 	if actual, expected := xxh3.Hash(data[:end]), binary.BigEndian.Uint64(data[end:]); actual != expected {
 		return Block{}, fmt.Errorf("block has checksum %016x, expected %016x", actual, expected)
 	}
-	if version, codec := data[4], data[6]; version < plainVersion || version > columnVersion || codec > codecZstd {
+	if version, codec := data[4], data[6]; version < plainVersion || version > summaryVersion || codec > codecZstd {
 		return Block{}, fmt.Errorf("unsupported block format version %d or codec %d, expected at most %d and %d: %w",
-			version, codec, columnVersion, codecZstd, chain.ErrUnsupportedVersion)
+			version, codec, summaryVersion, codecZstd, chain.ErrUnsupportedVersion)
 	}
 	parsed := Block{
 		Header: Header{

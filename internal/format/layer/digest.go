@@ -26,7 +26,7 @@ func (d *Digest) AddRecord(record chain.Record) {
 		d.addHashes(change.Page, record.Txid, computeTag(record.Txid, change.HashDelta), change.PreviousHash)
 	}
 	if record.Final {
-		d.AddTransaction(Transaction{Position: record.Position, TruncatedHash: record.TruncatedHash})
+		d.AddTransaction(Transaction{Position: record.Position, TruncatedHash: record.TruncatedHash, Summary: record.Summary})
 	}
 }
 
@@ -41,5 +41,6 @@ func (d *Digest) AddRun(run Run) {
 // AddTransaction adds transaction without its patches.
 func (d *Digest) AddTransaction(transaction Transaction) {
 	var buffer [64]byte
-	*d += Digest(xxh3.HashSeed(chain.AppendPosition(buffer[:0], transaction.Position), transaction.TruncatedHash))
+	hash := xxh3.HashSeed(chain.AppendPosition(buffer[:0], transaction.Position), transaction.TruncatedHash)
+	*d += Digest(xxh3.HashStringSeed(transaction.Summary.Changes, hash+uint64(transaction.Summary.PageCount)))
 }

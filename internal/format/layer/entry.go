@@ -8,6 +8,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/format/block"
+	"bilberry.dev/bilberry/internal/format/commitlog"
 )
 
 // BlockEntry describes a run block in an Index. All of it can be derived from the block.
@@ -82,6 +83,8 @@ type TableEntry struct {
 	BaseChecksum uint64
 	// Tag is what the patches of these transactions add to the tags of the layer's runs.
 	Tag uint64
+	// Bounds lets a search of the commit log skip the block.
+	Bounds commitlog.Bounds
 }
 
 // DescribeTransactions returns the entry of encoded, which holds transactions.
@@ -90,9 +93,12 @@ func DescribeTransactions(encoded block.Block, transactions []Transaction) Table
 		Size: uint32(encoded.Size), FirstTxid: transactions[0].Txid, BaseChecksum: transactions[0].PreviousChecksum,
 		Last: transactions[len(transactions)-1].Position,
 	}
+	var bounds commitlog.BoundsBuilder
 	for _, transaction := range transactions {
 		entry.Tag += computeTag(transaction.Txid, transaction.getHashChange())
+		bounds.AddChanges(transaction.Summary.Changes)
 	}
+	entry.Bounds = bounds.Encode(commitlog.BlockTableLimit)
 	return entry
 }
 

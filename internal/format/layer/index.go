@@ -9,6 +9,7 @@ import (
 	"unsafe"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/format/commitlog"
 )
 
 // ErrUnbalanced reports that patches do not add up to the change of the database checksum.
@@ -65,9 +66,21 @@ func (x *Index) Equal(other *Index) bool {
 // GetLast returns the position of the last transaction.
 func (x *Index) GetLast() chain.Position { return x.Table[len(x.Table)-1].Last }
 
+// MergeBounds returns the Summary.Bounds of the layer.
+func (x *Index) MergeBounds() commitlog.Bounds {
+	var bounds commitlog.BoundsBuilder
+	for _, entry := range x.Table {
+		bounds.AddBounds(entry.Bounds)
+	}
+	return bounds.Encode(commitlog.ReferenceTableLimit)
+}
+
 // MemorySize returns the approximate size of x in bytes.
 func (x *Index) MemorySize() int {
-	size := len(x.Table) * int(unsafe.Sizeof(TableEntry{}))
+	size := 0
+	for _, entry := range x.Table {
+		size += int(unsafe.Sizeof(entry)) + len(entry.Bounds)
+	}
 	for _, entry := range x.Blocks {
 		size += int(unsafe.Sizeof(entry)) + len(entry.pages)
 	}

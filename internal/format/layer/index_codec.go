@@ -10,6 +10,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/format/block"
+	"bilberry.dev/bilberry/internal/format/commitlog"
 )
 
 // indexBlockSize is the number of bytes of an encoded index that one block holds.
@@ -26,6 +27,8 @@ type Summary struct {
 	// RawBytes is the uncompressed size of the run blocks.
 	RawBytes   int64 `json:"raw_bytes,omitempty"`
 	PatchCount int64 `json:"patch_count,omitempty"`
+	// Bounds lets a search of the commit log skip the layer. It needs format 5.
+	Bounds commitlog.Bounds `json:"commit_bounds,omitempty"`
 }
 
 // Continues reports whether the layer starts from the database at previous.
@@ -54,12 +57,19 @@ func (x *Index) Encode(tenant chain.TenantID) (encoded []byte, checksum uint64) 
 		fields = chain.AppendPosition(fields, entry.Last)
 		hashes = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(hashes, entry.BaseChecksum), entry.Tag)
 	}
+	appendBlock := block.AppendColumns
+	if slices.ContainsFunc(x.Table, func(entry TableEntry) bool { return entry.Bounds != "" }) {
+		appendBlock = block.AppendColumnsWithSummaries
+		for _, entry := range x.Table {
+			fields = chain.AppendString(fields, string(entry.Bounds))
+		}
+	}
 	raw := slices.Concat(chain.AppendUvarints(nil, uint64(len(fields)), uint64(len(hashes))), fields, hashes, pageSets)
 	header := block.Header{
 		Kind: block.LayerIndex, Tenant: tenant, First: uint64(x.Table[0].FirstTxid), Last: uint64(x.GetLast().Txid),
 	}
 	for part := range slices.Chunk(raw, indexBlockSize) {
-		encoded = block.AppendColumns(encoded, header, part)
+		encoded = appendBlock(encoded, header, part)
 	}
 	return encoded, xxh3.Hash(raw)
 }
@@ -112,6 +122,11 @@ func decodeIndex(raw *chain.Decoder) (_ *Index, ok bool) {
 		index.Table[tableIndex] = TableEntry{
 			Size: fields.ReadUvarint32(), FirstTxid: chain.Txid(fields.ReadUvarint()), Last: fields.ReadPosition(),
 			BaseChecksum: hashes.ReadUint64(), Tag: hashes.ReadUint64(),
+		}
+	}
+	if fields.Len() > 0 {
+		for tableIndex := range index.Table {
+			index.Table[tableIndex].Bounds = commitlog.Bounds(fields.ReadString())
 		}
 	}
 	return index, fields.IsComplete() && hashes.IsComplete() && pageSets.IsComplete()

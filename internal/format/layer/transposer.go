@@ -30,6 +30,7 @@ type Transposer struct {
 	buffer       []byte
 	dataSize     int
 	transactions []Transaction
+	summarySize  int
 	// openPatchCount and openHashChange describe the transaction whose final part was not added yet.
 	openPatchCount int
 	openHashChange uint64
@@ -56,7 +57,9 @@ func (t *Transposer) Add(record chain.Record) error {
 	}
 	t.transactions = append(t.transactions, Transaction{
 		Position: record.Position, PreviousChecksum: previousChecksum, TruncatedHash: record.TruncatedHash,
+		Summary: record.Summary,
 	})
+	t.summarySize += len(record.Summary.Changes)
 	t.openPatchCount, t.openHashChange = 0, 0
 	return nil
 }
@@ -78,7 +81,7 @@ func (t *Transposer) copyData(data []byte) []byte {
 // Size returns the approximate memory of t and of its runs in bytes.
 func (t *Transposer) Size() int {
 	const patchSize = int(unsafe.Sizeof(heldPatch{}) + unsafe.Sizeof(t.keys[0]) + unsafe.Sizeof(Patch{}))
-	return t.dataSize + patchSize*len(t.patches) + int(unsafe.Sizeof(Transaction{}))*len(t.transactions)
+	return t.dataSize + t.summarySize + patchSize*len(t.patches) + int(unsafe.Sizeof(Transaction{}))*len(t.transactions)
 }
 
 // Transactions returns the transactions whose final part was added.

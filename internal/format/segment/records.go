@@ -7,6 +7,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/format/block"
+	"bilberry.dev/bilberry/internal/format/commitlog"
 )
 
 // blockSize is the uncompressed size in bytes at which a record block is full.
@@ -23,6 +24,7 @@ type BlockBuilder struct {
 	// record, so those before a record without any are dropped.
 	hashes      []byte
 	hashedCount int
+	summaries   commitlog.ColumnBuilder
 
 	entry       Entry
 	recordCount int
@@ -43,6 +45,7 @@ func (b *BlockBuilder) Add(record chain.Record) {
 		b.fields = binary.AppendUvarint(b.fields, uint64(record.Time-b.entry.LastTime))
 		b.checksums = record.Checksum.Append(b.checksums)
 		b.entry.LastTime = record.Time
+		b.summaries.Add(record.Summary)
 	}
 	previousPage := uint32(0)
 	for _, patch := range record.Patches {
@@ -63,7 +66,7 @@ func (b *BlockBuilder) Add(record chain.Record) {
 
 // RawSize returns the uncompressed size of the records in bytes.
 func (b *BlockBuilder) RawSize() int {
-	return len(b.fields) + len(b.checksums) + len(b.patches) + len(b.hashes)
+	return len(b.fields) + len(b.checksums) + len(b.patches) + len(b.hashes) + b.summaries.GetSize()
 }
 
 // PatchCount returns the number of patches in the block.
@@ -74,9 +77,10 @@ func (b *BlockBuilder) IsFull() bool { return b.RawSize() >= blockSize }
 
 // Reset empties b and keeps its buffers.
 func (b *BlockBuilder) Reset() {
+	b.summaries.Reset()
 	*b = BlockBuilder{
 		fields: b.fields[:0], checksums: b.checksums[:0], patches: b.patches[:0], hashes: b.hashes[:0],
-		payload: b.payload,
+		payload: b.payload, summaries: b.summaries,
 	}
 }
 
@@ -86,9 +90,13 @@ func (b *BlockBuilder) AppendBlock(dst []byte, kind block.Kind, tenant chain.Ten
 	b.payload = append(append(append(b.payload, b.fields...), b.checksums...), b.patches...)
 	header := block.Header{Kind: kind, Tenant: tenant, First: uint64(b.entry.FirstTxid), Last: uint64(b.entry.LastTxid)}
 	var encoded []byte
-	if b.hashedCount == 0 {
+	switch {
+	case !b.summaries.IsEmpty():
+		b.payload = binary.AppendUvarint(b.payload, uint64(b.hashedCount))
+		encoded = block.AppendColumnsWithSummaries(dst, header, b.payload, b.hashes, b.summaries.Encode())
+	case b.hashedCount == 0:
 		encoded = block.Append(dst, header, b.payload)
-	} else {
+	default:
 		b.payload = binary.AppendUvarint(b.payload, uint64(b.hashedCount))
 		encoded = block.AppendColumns(dst, header, b.payload, b.hashes)
 	}
@@ -100,7 +108,9 @@ func (b *BlockBuilder) AppendBlock(dst []byte, kind block.Kind, tenant chain.Ten
 // DecodeBlock returns the records of a history or merged block, in new memory.
 func DecodeBlock(encoded block.Block) ([]chain.Record, error) {
 	columnCount := 1
-	if encoded.HasColumns() {
+	if encoded.HasSummaries() {
+		columnCount = 3
+	} else if encoded.HasColumns() {
 		columnCount = 2
 	}
 	columns, err := encoded.DecodeColumns(columnCount)
@@ -110,6 +120,9 @@ func DecodeBlock(encoded block.Block) ([]chain.Record, error) {
 	records, ok := decodeRecords(columns[0], chain.Txid(encoded.First))
 	if ok && encoded.HasColumns() {
 		ok = decodeHashes(columns[1], records, columns[0].ReadUvarint())
+	}
+	if ok && encoded.HasSummaries() {
+		ok = decodeSummaries(columns[2], records)
 	}
 	if !ok || !columns[0].IsComplete() || len(records) == 0 ||
 		uint64(records[0].Txid) != encoded.First || uint64(records[len(records)-1].Txid) != encoded.Last {
@@ -126,6 +139,16 @@ func decodeHashes(hashes *chain.Decoder, records []chain.Record, hashedCount uin
 		ReadHashes(hashes, &records[index])
 	}
 	return hashes.IsComplete()
+}
+
+func decodeSummaries(column *chain.Decoder, records []chain.Record) (ok bool) {
+	summaries := commitlog.NewColumnReader(column)
+	for index := range records {
+		if records[index].Final {
+			records[index].Summary = summaries.ReadSummary()
+		}
+	}
+	return column.IsComplete()
 }
 
 func decodeRecords(data *chain.Decoder, txid chain.Txid) (records []chain.Record, ok bool) {

@@ -38,6 +38,9 @@ const hashesFlag = 0x40
 // timeErrorFlag is added to the stored kind if the entry ends with its TimeError. Format 1 lacks it.
 const timeErrorFlag = 0x20
 
+// summaryFlag is added to the stored KindRecord if the record's summary follows it and its hashes. It needs format 5.
+const summaryFlag = 0x10
+
 // Entry is the payload of one log frame.
 type Entry struct {
 	Kind   Kind
@@ -72,6 +75,9 @@ func AppendEntry(buffer []byte, entry *Entry) []byte {
 	if entry.Record.HasHashes {
 		kind |= hashesFlag
 	}
+	if entry.Record.Summary.Changes != "" {
+		kind |= summaryFlag
+	}
 	if entry.TimeError != (clock.ErrorBound{}) {
 		kind |= timeErrorFlag
 	}
@@ -101,6 +107,9 @@ func AppendEntry(buffer []byte, entry *Entry) []byte {
 	if record.HasHashes {
 		buffer = segment.AppendHashes(buffer, record)
 	}
+	if kind&summaryFlag != 0 {
+		buffer = binary.AppendUvarint(chain.AppendString(buffer, record.Summary.Changes), uint64(record.Summary.PageCount))
+	}
 	if kind&timeErrorFlag != 0 {
 		buffer = binary.AppendUvarint(buffer, uint64(entry.TimeError.Ahead))
 		buffer = binary.AppendUvarint(buffer, uint64(entry.TimeError.Behind))
@@ -121,15 +130,18 @@ func DecodeEntry(payload []byte, entry *Entry) error {
 	decoder := chain.NewDecoder(payload)
 	*entry = Entry{Record: chain.Record{Patches: entry.Record.Patches[:0]}}
 	kind := decoder.ReadUvarint()
-	entry.Kind = Kind(kind) &^ (hashesFlag | timeErrorFlag)
+	entry.Kind = Kind(kind) &^ (hashesFlag | timeErrorFlag | summaryFlag)
 	entry.Tenant = decoder.ReadTenantID()
-	switch kind {
-	case uint64(KindRecord), uint64(KindRecord | timeErrorFlag):
+	switch {
+	case kind&^(hashesFlag|timeErrorFlag|summaryFlag) == uint64(KindRecord):
 		decodeRecord(decoder, &entry.Record)
-	case uint64(KindRecord | hashesFlag), uint64(KindRecord | hashesFlag | timeErrorFlag):
-		decodeRecord(decoder, &entry.Record)
-		segment.ReadHashes(decoder, &entry.Record)
-	case uint64(KindAttach), uint64(KindDetach):
+		if kind&hashesFlag != 0 {
+			segment.ReadHashes(decoder, &entry.Record)
+		}
+		if kind&summaryFlag != 0 {
+			entry.Record.Summary = chain.Summary{Changes: decoder.ReadString(), PageCount: decoder.ReadUvarint32()}
+		}
+	case kind == uint64(KindAttach), kind == uint64(KindDetach):
 		entry.OwnershipEpoch = decoder.ReadUvarint()
 		entry.Head = decoder.ReadPosition()
 		if entry.Kind == KindAttach {
@@ -137,7 +149,7 @@ func DecodeEntry(payload []byte, entry *Entry) error {
 		} else {
 			entry.ClosedTime = decoder.ReadTime()
 		}
-	case uint64(KindTimeError | timeErrorFlag):
+	case kind == uint64(KindTimeError|timeErrorFlag):
 		entry.Record.Time = decoder.ReadTime()
 	default:
 		decoder.Fail()

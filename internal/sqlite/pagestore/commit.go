@@ -16,6 +16,9 @@ func (t *Transaction) Commit(ctx context.Context) (position chain.Position, comm
 	return t.commitChanges(ctx, nil)
 }
 
+// SetChanges gives the commit a chain.Summary with the encoded changes, unless they are empty. That needs format 5.
+func (t *Transaction) SetChanges(changes string) { t.changes = changes }
+
 // commitChanges with an expected checksum commits exactly that state, even if it is the current one.
 func (t *Transaction) commitChanges(ctx context.Context, expected *chain.Checksum) (chain.Position, bool, error) {
 	defer t.Rollback()
@@ -31,6 +34,7 @@ func (t *Transaction) commitChanges(ctx context.Context, expected *chain.Checksu
 	}
 	records := &t.work.records
 	records.startTransaction(s.options.Log, chain.Position{Txid: base.Txid + 1, PageCount: t.pageCount})
+	records.changes = t.changes
 	checksum, err := t.encodeChanges(s.lifetime)
 	if fatalErr := s.getFatalError(); fatalErr != nil {
 		err = fatalErr

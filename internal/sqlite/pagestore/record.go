@@ -89,6 +89,7 @@ type recordWriter struct {
 	checksumDelta chain.Checksum
 	patchCount    uint64
 	truncatedHash uint64
+	changes       string // for the summary
 }
 
 func (w *recordWriter) startTransaction(log Log, position chain.Position) {
@@ -118,6 +119,9 @@ func (w *recordWriter) addPatches(encoder *pageEncoder) error {
 
 // finishTransaction appends the Final part and returns the committed position.
 func (w *recordWriter) finishTransaction(checksum chain.Checksum) (position chain.Position, err error) {
+	if w.changes != "" {
+		w.record.Summary = chain.Summary{Changes: w.changes, PageCount: uint32(w.patchCount)}
+	}
 	w.record.Final, w.record.Checksum, w.record.TruncatedHash = true, checksum, w.truncatedHash
 	position = w.record.Position
 	position.Time, err = w.appendRecord()

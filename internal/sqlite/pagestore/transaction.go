@@ -45,6 +45,7 @@ type Transaction struct {
 	retainedCount        uint32
 	writeCount           int
 	isDeleting, isReplay bool
+	changes              string
 }
 
 // BeginWrite waits for the write lock, in FIFO order, and returns a Transaction

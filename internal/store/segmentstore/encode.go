@@ -115,7 +115,7 @@ type recordDigest struct {
 
 func (d *recordDigest) addRecord(record chain.Record) {
 	if !record.Final {
-		record.Time, record.Checksum = 0, chain.Checksum{}
+		record.Time, record.Checksum, record.Summary = 0, chain.Checksum{}, chain.Summary{}
 	}
 	d.buffer = strconv.AppendBool(chain.AppendPosition(d.buffer[:0], record.Position), record.Final)
 	d.buffer = binary.BigEndian.AppendUint64(d.buffer, uint64(record.Part)<<32|uint64(len(record.Patches)))
@@ -123,5 +123,6 @@ func (d *recordDigest) addRecord(record chain.Record) {
 		d.buffer = binary.BigEndian.AppendUint32(d.buffer, patch.Page)
 		d.buffer = binary.BigEndian.AppendUint64(d.buffer, xxh3.Hash(patch.Data))
 	}
+	d.buffer = binary.BigEndian.AppendUint32(chain.AppendString(d.buffer, record.Summary.Changes), record.Summary.PageCount)
 	_, _ = d.hasher.Write(d.buffer) // Hasher.Write never returns an error.
 }

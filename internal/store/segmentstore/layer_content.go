@@ -31,6 +31,7 @@ func (c *blockContent) extend(next blockContent) {
 // describeLayer returns the reference, without objects, of a whole layer whose index has the size and checksum in summary.
 func (c *blockContent) describeLayer(level int, summary layer.Summary) segment.Ref {
 	summary.BaseChecksum, summary.PatchCount = c.index.Table[0].BaseChecksum, c.patchCount
+	summary.Bounds = c.index.MergeBounds()
 	for _, entry := range c.index.Blocks {
 		summary.RawBytes += int64(entry.RawSize)
 	}

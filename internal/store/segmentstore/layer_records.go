@@ -129,7 +129,7 @@ func yieldRecords(
 		if err := cmp.Or(err, patchErr); err != nil {
 			return err
 		}
-		if record.Position, record.Final = transaction.Position, true; !yield(record, nil) {
+		if record.Position, record.Summary, record.Final = transaction.Position, transaction.Summary, true; !yield(record, nil) {
 			return errStopped
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/parallel"
+	"bilberry.dev/bilberry/internal/format/commitlog"
 	"bilberry.dev/bilberry/internal/format/patch"
 )
 
@@ -47,6 +48,8 @@ type History struct {
 	OmitHashes bool
 	// ImageInterval, if not zero, makes every later transaction whose txid it divides write whole pages.
 	ImageInterval chain.Txid
+	// DescribeCommit, if not nil, replaces the default summaries of records with hashes.
+	DescribeCommit func(chain.Txid) chain.Summary
 
 	random  *rand.Rand
 	words   *rand.Zipf
@@ -152,8 +155,22 @@ func (h *History) commitPages(pageCount, keptPageCount int, changed []int) {
 	final := &parts[len(parts)-1]
 	if final.Position, final.Final = *position, true; final.HasHashes {
 		final.TruncatedHash = truncated.Lo
+		if describe := h.DescribeCommit; describe != nil {
+			final.Summary = describe(position.Txid)
+		} else {
+			final.Summary = describeCommit(position.Txid)
+		}
 	}
 	h.recordTransaction(parts)
+}
+
+// describeCommit leaves every seventh commit without a summary.
+func describeCommit(txid chain.Txid) chain.Summary {
+	if txid%7 == 0 {
+		return chain.Summary{}
+	}
+	tables := []commitlog.Table{{Name: "rows", RowCounts: commitlog.RowCounts{Updated: uint64(txid % 5)}}}
+	return chain.Summary{Changes: commitlog.Changes{HasRowCounts: true, Tables: tables}.Encode(), PageCount: uint32(txid % 3)}
 }
 
 // changePage fills a page if isRewritten is set, or else inserts text into it, and returns the patch.

@@ -86,7 +86,7 @@ func TestBlocksOfALayerAreDescribed(t *testing.T) {
 func TestIntactObjectOfALaterReleaseIsNotDamage(t *testing.T) {
 	laterBlock := block.Append(nil, block.Header{Kind: block.Pages}, nil)
 	laterBlock = laterBlock[:len(laterBlock)-8]
-	laterBlock[len(block.Magic)] = 3
+	laterBlock[len(block.Magic)] = 4
 	laterArchive := chain.Format{Magic: "BBMA", Version: 2}.EncodeHeader()
 	// An empty pack is its header, a data checksum, a directory length and the checksum of those.
 	laterPack := append(chain.Format{Magic: "BBPK", Version: 2}.EncodeHeader(), make([]byte, chain.ChecksumSize+4)...)

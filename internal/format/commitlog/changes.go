@@ -1,0 +1,110 @@
+// Package commitlog encodes what each commit has changed, and the bounds that let a search skip
+// commits. docs/internals/format/commit-log.md gives the byte layout.
+//
+// No restore reads any of it, so bytes that do not decode stand for a commit of which nothing is known.
+package commitlog
+
+import (
+	"strings"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+)
+
+// MaxChangesSize bounds the encoding of Changes in bytes, so that a record fits a frame of the node log.
+const MaxChangesSize = 64 << 10
+
+// The flags of encoded Changes.
+const (
+	schemaChangedFlag = 1 << iota
+	rowCountsFlag
+)
+
+// RowCounts is the number of row operations of each kind.
+type RowCounts struct{ Inserted, Updated, Deleted uint64 }
+
+// Add adds other to c.
+func (c *RowCounts) Add(other RowCounts) {
+	c.Inserted, c.Updated, c.Deleted = c.Inserted+other.Inserted, c.Updated+other.Updated, c.Deleted+other.Deleted
+}
+
+// GetTotal returns the sum of the three counts.
+func (c RowCounts) GetTotal() uint64 { return c.Inserted + c.Updated + c.Deleted }
+
+// Table is what a commit did to the tables that had one name.
+type Table struct {
+	Name string
+	RowCounts
+	// IsSchemaChanged is set if the table, or one of its indexes or triggers, was created, altered or dropped.
+	IsSchemaChanged bool
+}
+
+// Changes is the decoded form of chain.Summary.Changes.
+type Changes struct {
+	IsSchemaChanged bool
+	// HasRowCounts is set if Tables is complete. Otherwise it is empty.
+	HasRowCounts bool
+	Tables       []Table
+}
+
+// Encode returns c for chain.Summary.Changes. It leaves the row counts out if they exceed MaxChangesSize.
+func (c Changes) Encode() string {
+	var memory [256]byte
+	encoded := append(memory[:0], encodeFlag(c.IsSchemaChanged, schemaChangedFlag))
+	if !c.HasRowCounts {
+		return string(encoded)
+	}
+	for _, table := range c.Tables {
+		encoded = chain.AppendUvarints(chain.AppendString(encoded, table.Name),
+			table.Inserted<<1|uint64(encodeFlag(table.IsSchemaChanged, 1)), table.Updated, table.Deleted)
+		if len(encoded) > MaxChangesSize {
+			return string(encoded[:1])
+		}
+	}
+	encoded[0] |= rowCountsFlag
+	return string(encoded)
+}
+
+func encodeFlag(isSet bool, flag byte) byte {
+	if isSet {
+		return flag
+	}
+	return 0
+}
+
+// DecodeChanges reverses Encode. isKnown is false if encoded is empty or has another encoding.
+func DecodeChanges(encoded string) (changes Changes, isKnown bool) {
+	decoder := chain.NewDecoder([]byte(encoded))
+	flags := decoder.ReadUvarint()
+	changes.IsSchemaChanged, changes.HasRowCounts = flags&schemaChangedFlag != 0, flags&rowCountsFlag != 0
+	for changes.HasRowCounts && decoder.Len() > 0 {
+		name, insertedAndFlag := decoder.ReadString(), decoder.ReadUvarint()
+		changes.Tables = append(changes.Tables, Table{
+			Name: name, IsSchemaChanged: insertedAndFlag&1 != 0,
+			RowCounts: RowCounts{Inserted: insertedAndFlag >> 1, Updated: decoder.ReadUvarint(), Deleted: decoder.ReadUvarint()},
+		})
+	}
+	if !decoder.IsComplete() || flags > schemaChangedFlag|rowCountsFlag {
+		return Changes{}, false
+	}
+	return changes, true
+}
+
+// foldName returns the form in which SQLite compares names: only ASCII letters have a case.
+func foldName(name string) string {
+	return strings.Map(func(character rune) rune {
+		if character >= 'A' && character <= 'Z' {
+			return character + 'a' - 'A'
+		}
+		return character
+	}, name)
+}
+
+// countRows returns the row total of each folded table name, and that of all tables.
+func (c Changes) countRows() (byName map[string]uint64, total uint64) {
+	byName = make(map[string]uint64, len(c.Tables))
+	for _, table := range c.Tables {
+		byName[foldName(table.Name)] += table.GetTotal()
+		total += table.GetTotal()
+	}
+	return byName, total
+}
