@@ -30,6 +30,12 @@ const (
 	BacklogFull    Code = "backlog_full"
 	// TimestampUncertain means that a clock fault leaves several txids that a timestamp may select.
 	TimestampUncertain Code = "timestamp_uncertain"
+	// NotCaptured means that a timestamp is in a period in which the agent of a followed tenant missed commits.
+	NotCaptured Code = "not_captured"
+	// SourceFenced means that an agent's session has ended, because of another registration or a cutover.
+	SourceFenced Code = "source_fenced"
+	// SourceDiverged means that a followed tenant is not in the state that its agent expects.
+	SourceDiverged Code = "source_diverged"
 	// Unavailable means that the request had no effect and may be repeated.
 	Unavailable Code = "unavailable"
 	// OutcomeUnknown means that a write may or may not have been committed.
