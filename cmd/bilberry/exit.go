@@ -34,11 +34,11 @@ const exitCodeHelp = `Exit codes:
 var exitCodes = map[failure.Code]int{
 	failure.InvalidRequest: 2, failure.TooLarge: 2,
 	failure.NotFound: 3, failure.TenantNotFound: 3,
-	failure.NotBackedUp: 4, failure.PointExpired: 4, failure.TimestampUncertain: 4,
+	failure.NotBackedUp: 4, failure.PointExpired: 4, failure.TimestampUncertain: 4, failure.NotCaptured: 4,
 	failure.ObjectMissing: 5, failure.ObjectCorrupt: 5,
 	failure.Unavailable: 6, failure.RateLimited: 6, failure.BacklogFull: 6,
 	failure.Unauthorized: 7, failure.Forbidden: 7,
-	failure.TenantExists: 8, failure.Conflict: 8,
+	failure.TenantExists: 8, failure.Conflict: 8, failure.SourceFenced: 8, failure.SourceDiverged: 8,
 	failure.OutcomeUnknown: 9,
 }
 
