@@ -102,6 +102,14 @@ func (b *browser) waitForText(selector, expected string) {
 	}, waitTimeout, 20*time.Millisecond)
 }
 
+// waitUntil waits for a JavaScript expression to be true.
+func (b *browser) waitUntil(format string, arguments ...any) {
+	b.t.Helper()
+	require.EventuallyWithT(b.t, func(collect *assert.CollectT) {
+		assert.Equal(collect, "true", b.evaluateScript(format, arguments...), b.readText("body"))
+	}, waitTimeout, 20*time.Millisecond)
+}
+
 func (b *browser) requireElementCount(selector string, expected int) {
 	b.t.Helper()
 	require.Equal(b.t, fmt.Sprint(expected), b.evaluateScript("document.querySelectorAll(%q).length", selector), selector)

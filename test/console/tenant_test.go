@@ -48,6 +48,13 @@ func startFixture(t *testing.T) *fixture {
 	return f
 }
 
+// openPage signs in on the page with the URL fragment.
+func (f *fixture) openPage(fragment string) *browser {
+	b := openBrowser(f.t, f.consoleURL+fragment)
+	b.signIn(f.Info.AdminToken)
+	return b
+}
+
 func (f *fixture) exportTenant(name string) exportedState {
 	var content bytes.Buffer
 	receipt, err := f.admin.ExportTenant(f.t.Context(), name, &content)
@@ -108,8 +115,7 @@ func TestRecoverADroppedTable(t *testing.T) {
 	b.saveScreenshots("login")
 	b.signIn(f.Info.AdminToken)
 	b.waitForText("#nodes", "node-3")
-	// KeyEvent would insert the character in spite of preventDefault.
-	b.callProtocol("Input.dispatchKeyEvent", parameters{"type": "keyDown", "key": "/", "text": "/"})
+	b.pressSlash()
 	b.runActions(chromedp.KeyEvent("sh"))
 	b.waitForText("#matches", "shop")
 	b.saveScreenshots("search")
@@ -277,4 +283,8 @@ func TestLostRangeIsShownAndRefused(t *testing.T) {
 	b.waitForText(".preview", intact.Checksum.String())
 	b.clickElement("#verify")
 	b.waitForText("#outcome", "Verification found")
+
+	b.clickElement(`nav a[href="#"]`)
+	b.waitForText("main", "1 tenant with lost history")
+	b.waitForText("[role=alert] a", "shop")
 }

@@ -28,6 +28,7 @@ var webFiles embed.FS
 
 // forwardedRoutes maps each path of the admin API that a session may call to its method.
 var forwardedRoutes = map[string]string{
+	"/healthz":                       http.MethodGet,
 	"/v1/fleet":                      http.MethodGet,
 	"/v1/operations/{id}":            http.MethodGet,
 	"/v1/tenants":                    http.MethodGet,

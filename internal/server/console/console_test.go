@@ -96,6 +96,9 @@ func TestParsePastTime(t *testing.T) {
 		" Yesterday at 14:03 ":       "2026-11-10T13:03:00Z",
 		"2026-07-01T14:03:07.25":     "2026-07-01T13:03:07.25Z",
 		"2026-07-01 14:03:07 -05:00": "2026-07-01T19:03:07Z",
+		"3:27 pm yesterday":          "2026-11-10T14:27:00Z",
+		"12:05:09\u202fAM":           "2026-11-10T23:05:09Z",
+		"yesterday 12 p.m. UTC":      "2026-11-09T12:00:00Z",
 		"10m ago":                    "2026-11-10T23:20:00Z",
 	} {
 		actual, err := parsePastTime(text, "+01:00", now)
@@ -103,7 +106,7 @@ func TestParsePastTime(t *testing.T) {
 		require.Equal(t, expected, actual.Format(time.RFC3339Nano), text)
 	}
 	for text, expected := range map[string]string{
-		"today 14:00": "future", "14:00": "future", "yesterday": "no time of day",
+		"today 14:00": "future", "14:00": "future", "yesterday": "no time of day", "15:27 pm": "must be 1 to 12",
 	} {
 		_, err := parsePastTime(text, "+01:00", now)
 		require.ErrorContains(t, err, expected)

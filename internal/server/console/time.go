@@ -1,8 +1,11 @@
 package console
 
 import (
+	"cmp"
+	"fmt"
 	"net/http"
 	"regexp"
+	"strconv"
 	"strings"
 	"time"
 
@@ -13,7 +16,9 @@ import (
 var (
 	dayLastPattern  = regexp.MustCompile(`(?i)^(\S+) +(today|yesterday)\b`)
 	zonelessPattern = regexp.MustCompile(`(?i)(^|[ t])\d\d?:[\d:.,]+$`)
-	localPattern    = regexp.MustCompile(`(?i)local\b`)
+	// twelveHourPattern has the text before the hour, the hour, the rest of the time, and "a" or "p".
+	twelveHourPattern = regexp.MustCompile(`(?i)(^|\s)(\d\d?)(:[\d:.,]+)?\s*([ap])\.?m\b\.?`)
+	localPattern      = regexp.MustCompile(`(?i)local\b`)
 )
 
 // parsedTime is the reply of serveTime.
@@ -37,11 +42,25 @@ func serveTime(writer http.ResponseWriter, request *http.Request) {
 
 // normalizeTimeText gives a time of day without a zone the zone "local".
 func normalizeTimeText(text string) string {
-	text = dayLastPattern.ReplaceAllString(strings.TrimSpace(text), "$2 $1")
+	text = strings.Join(strings.Fields(text), " ") // Some systems put a narrow no-break space before "PM".
+	text = dayLastPattern.ReplaceAllString(twelveHourPattern.ReplaceAllStringFunc(text, convertTo24Hours), "$2 $1")
 	if zonelessPattern.MatchString(text) {
 		text += " local"
 	}
 	return text
+}
+
+// convertTo24Hours converts a match of twelveHourPattern. It keeps one whose hour is not 1 to 12.
+func convertTo24Hours(clock string) string {
+	match := twelveHourPattern.FindStringSubmatch(clock)
+	hour, _ := strconv.Atoi(match[2]) // The pattern admits only digits.
+	if hour < 1 || hour > 12 {
+		return clock
+	}
+	if hour %= 12; strings.EqualFold(match[4], "p") {
+		hour += 12
+	}
+	return fmt.Sprintf("%s%02d%s", match[1], hour, cmp.Or(match[3], ":00"))
 }
 
 // parseOffset accepts an offset such as +01:00.
@@ -57,7 +76,11 @@ func parsePastTime(text, offset string, now time.Time) (time.Time, error) {
 	if err != nil {
 		return time.Time{}, failure.Errorf(failure.InvalidRequest, "offset is %.100q, expected one such as +01:00", offset)
 	}
-	instant, err := timestamp.Parse(normalizeTimeText(text), now.In(location))
+	text = normalizeTimeText(text)
+	if clock := twelveHourPattern.FindString(text); clock != "" {
+		return time.Time{}, failure.Errorf(failure.InvalidRequest, "the hour of %q must be 1 to 12", strings.TrimSpace(clock))
+	}
+	instant, err := timestamp.Parse(text, now.In(location))
 	if err != nil {
 		return time.Time{}, failure.Errorf(failure.InvalidRequest, "%w", err)
 	}

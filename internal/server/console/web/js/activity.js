@@ -1,9 +1,13 @@
 // Counts commits per interval, from the txids that the interval's two ends resolve to.
-/** @import { Bucket, Interval, TenantStatus, TxidRange } from "./types.js" */
+/** @import { Activity, Bucket, Interval, TenantStatus, TxidRange } from "./types.js" */
 import { hasErrorCode, resolvePoint } from "./api.js";
 
-const bucketCount = 64;
+const maxBucketCount = 80;
 const concurrency = 4;
+const day = 86_400_000;
+const bucketDurations = [0.05, 0.1, 0.2, 0.5, 1, 2, 5, 10, 20, 30, 60, 120, 300, 600, 1200, 1800, 3600, 7200, 10_800, 21_600, 43_200]
+  .map((seconds) => seconds * 1000);
+const maxCachedTxidCount = 10_000;
 // An accepted loss skips at least this many txids, which no real history has.
 const gapTxidCount = 1e12;
 
@@ -27,46 +31,56 @@ export function findLostRange(status, txid) {
   return status.lost.find((range) => range.from_txid <= txid && txid <= range.to_txid);
 }
 
-/**
- * Returns the txid at time, or NaN if it is lost or has expired.
- * @type {(status: TenantStatus, time: number, signal: AbortSignal) => Promise<number>}
- */
-async function findTxid(status, time, signal) {
-  const ranges = [...status.restorable, ...status.lost];
-  if (time > Date.parse(status.backup_time)) return status.backup_txid;
-  if (ranges.every((range) => time <= Date.parse(range.from_time))) return Math.min(status.backup_txid, ...ranges.map((range) => range.from_txid));
-  if (!status.restorable.some((range) => containsTime(range, time))) return NaN;
-  try {
-    return (await resolvePoint(status, { timestamp: new Date(time).toISOString() }, signal)).txid;
-  } catch (error) {
-    if (hasErrorCode(error, "point_expired", "object_missing", "object_corrupt")) return NaN;
-    throw error;
-  }
-}
-
-/**
- * Returns the buckets of view that have commits.
- * @type {(status: TenantStatus, view: Interval, signal: AbortSignal) => Promise<Bucket[]>}
- */
-export async function loadActivity(status, view, signal) {
-  /** @type {Promise<number>[]} */
-  const txids = [];
-  const getTime = (/** @type {number} */ index) => Math.round(view.start + ((view.end - view.start) * index) / bucketCount);
-  const getTxid = (/** @type {number} */ index) => (txids[index] ??= findTxid(status, getTime(index), signal));
+/** Buckets start at multiples of their duration, so a view that advances reuses the txids of their ends. */
+export class ActivityCounter {
+  /** @type {Map<number, number>} */
+  #txidsByTime = new Map();
 
   /**
-   * Bisection needs no request inside an idle period.
-   * @type {(startIndex: number, endIndex: number) => Promise<Bucket[]>}
+   * Returns the txid at time, or NaN if it is lost, uncertain or expired.
+   * @type {(status: TenantStatus, time: number, signal: AbortSignal) => Promise<number>}
    */
-  async function countCommits(startIndex, endIndex) {
-    const commitCount = countCommitsBetween(status, await getTxid(startIndex), await getTxid(endIndex));
-    if (commitCount === 0 || endIndex - startIndex === 1) {
-      return commitCount > 0 ? [{ start: getTime(startIndex), end: getTime(endIndex), commitCount }] : [];
+  async #findTxid(status, time, signal) {
+    const ranges = [...status.restorable, ...status.lost];
+    if (time > Date.parse(status.backup_time)) return status.backup_txid;
+    if (ranges.every((range) => time <= Date.parse(range.from_time))) return Math.min(status.backup_txid, ...ranges.map((range) => range.from_txid));
+    if (!status.restorable.some((range) => containsTime(range, time))) return NaN;
+    try {
+      const txid = this.#txidsByTime.get(time) ?? (await resolvePoint(status, { timestamp: new Date(time).toISOString() }, signal)).txid;
+      this.#txidsByTime.set(time, txid);
+      return txid;
+    } catch (error) {
+      if (hasErrorCode(error, "point_expired", "object_missing", "object_corrupt", "timestamp_uncertain", "not_captured")) return NaN;
+      throw error;
     }
-    const middleIndex = (startIndex + endIndex) / 2;
-    return [...(await countCommits(startIndex, middleIndex)), ...(await countCommits(middleIndex, endIndex))];
   }
 
-  const partSize = bucketCount / concurrency;
-  return (await Promise.all(Array.from({ length: concurrency }, (_, part) => countCommits(part * partSize, (part + 1) * partSize)))).flat();
+  /** @type {(status: TenantStatus, view: Interval, signal: AbortSignal) => Promise<Activity>} */
+  async loadActivity(status, view, signal) {
+    if (this.#txidsByTime.size > maxCachedTxidCount) this.#txidsByTime.clear();
+    const minDuration = (view.end - view.start) / maxBucketCount;
+    const bucketDuration = bucketDurations.find((duration) => duration >= minDuration) ?? Math.ceil(minDuration / day) * day;
+    const firstIndex = Math.floor(view.start / bucketDuration), bucketCount = Math.ceil(view.end / bucketDuration) - firstIndex;
+    /** @type {Promise<number>[]} */
+    const txids = [];
+    const getTime = (/** @type {number} */ index) => Math.min(view.end, Math.max(view.start, (firstIndex + index) * bucketDuration));
+    const getTxid = (/** @type {number} */ index) => (txids[index] ??= this.#findTxid(status, getTime(index), signal));
+
+    /**
+     * Bisection needs no request inside an idle period.
+     * @type {(startIndex: number, endIndex: number) => Promise<Bucket[]>}
+     */
+    async function countCommits(startIndex, endIndex) {
+      const commitCount = countCommitsBetween(status, await getTxid(startIndex), await getTxid(endIndex));
+      if (commitCount === 0 || endIndex - startIndex <= 1) {
+        return commitCount > 0 ? [{ start: getTime(startIndex), end: getTime(endIndex), commitCount }] : [];
+      }
+      const middleIndex = Math.floor((startIndex + endIndex) / 2);
+      return [...(await countCommits(startIndex, middleIndex)), ...(await countCommits(middleIndex, endIndex))];
+    }
+
+    const getPartStart = (/** @type {number} */ part) => Math.round((part * bucketCount) / concurrency);
+    const parts = await Promise.all(Array.from({ length: concurrency }, (_, part) => countCommits(getPartStart(part), getPartStart(part + 1))));
+    return { buckets: parts.flat(), bucketDuration };
+  }
 }

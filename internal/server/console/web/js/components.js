@@ -1,7 +1,10 @@
 // Presentation elements that the pages share.
 /** @import { Child, Column, Tone } from "./types.js" */
+import { hasErrorCode } from "./api.js";
 import { createElement } from "./dom.js";
 import { formatError } from "./format.js";
+
+const maxShownCauseLength = 140;
 
 /** @type {(label: string, attributes: string | Record<string, string>, onClick: () => void) => HTMLButtonElement} */
 export function createButton(label, attributes, onClick) {
@@ -27,9 +30,21 @@ export function createNotice(tone, title, ...paragraphs) {
     createElement("strong", {}, title), ...paragraphs.map((text) => createElement("p", {}, text)));
 }
 
-/** @type {(title: string, error: unknown) => HTMLElement} */
+/**
+ * The long cause of an outage, which only an operator can use, is collapsed.
+ * @type {(title: string, error: unknown) => HTMLElement}
+ */
 export function createErrorNotice(title, error) {
-  return createNotice("bad", title, formatError(error));
+  const cause = formatError(error);
+  if (!hasErrorCode(error, "unavailable") || cause.length <= maxShownCauseLength) return createNotice("bad", title, cause);
+  const notice = createNotice("bad", title, "The object store or a node is unavailable.");
+  notice.append(createDisclosure("Technical details", cause));
+  return notice;
+}
+
+/** @type {(summary: string, ...children: Child[]) => HTMLElement} */
+export function createDisclosure(summary, ...children) {
+  return createElement("details", {}, createElement("summary", {}, summary), ...children);
 }
 
 /** @type {(label: string, value: string, detail: string, tone?: Tone | false) => HTMLElement} */

@@ -5,17 +5,32 @@ import { createElement } from "./dom.js";
 import { formatQuantity } from "./format.js";
 import { describeCommit } from "./receipt.js";
 
+const maxNameLength = 128;
+
+/** @param {string} name of a tenant or mark */
+export function findNameProblem(name) {
+  const character = /[^\w.-]/u.exec(name)?.[0];
+  if (character) return `A name cannot contain ${/\s/.test(character) ? "a space" : `“${character}”`}. Use letters, digits, “.”, “_” and “-”.`;
+  if (name.length > maxNameLength) return `A name has at most ${maxNameLength} characters. This one has ${name.length}.`;
+  return /^[A-Za-z0-9]/.test(name) ? "" : "A name starts with a letter or digit.";
+}
+
 /**
- * @param {{title: string, content: Child[], label: string, value?: string, button: HTMLButtonElement, isValid(text: string): boolean}} options
+ * @param {{title: string, content: Child[], label: string, value?: string, button: HTMLButtonElement, findProblem(text: string): string}} options
  * @returns {Promise<string>} the text, which is empty if the dialog was cancelled
  */
-function promptForText({ title, content, label, value = "", button, isValid }) {
-  const input = createElement("input", { id: "answer", value, autocomplete: "off", spellcheck: "false" });
+function promptForText({ title, content, label, value = "", button, findProblem }) {
+  const input = createElement("input", { id: "answer", value, autocomplete: "off", spellcheck: "false", "aria-describedby": "problem" });
+  const problem = createElement("p", { id: "problem", class: "problem", "aria-live": "polite" });
   const dialog = createElement("dialog", { "aria-label": title });
   const form = createElement("form", "stack", createElement("h2", {}, title), ...content,
-    createElement("div", "stack compact", createElement("label", { for: "answer" }, label), input),
+    createElement("div", "stack compact", createElement("label", { for: "answer" }, label), input, problem),
     createElement("div", "row", button, createButton("Cancel", "", () => dialog.close())));
-  const validateInput = () => (button.disabled = !isValid(input.value.trim()));
+  function validateInput() {
+    const text = input.value.trim();
+    problem.textContent = text && findProblem(text);
+    button.disabled = !text || Boolean(problem.textContent);
+  }
   input.addEventListener("input", validateInput);
   form.addEventListener("submit", (event) => {
     event.preventDefault();
@@ -32,6 +47,19 @@ function promptForText({ title, content, label, value = "", button, isValid }) {
   }));
 }
 
+/**
+ * Returns the options of promptForText for a destructive action.
+ * @param {string} expected
+ * @param {string} buttonLabel
+ */
+function requireConfirmation(expected, buttonLabel) {
+  return {
+    label: `Type “${expected}” to confirm`,
+    button: createElement("button", "primary bad", buttonLabel),
+    findProblem: (/** @type {string} */ text) => (text === expected ? "" : "The text does not match yet."),
+  };
+}
+
 /** @type {(name: string, commit: Receipt) => Promise<string>} */
 export function promptForForkName(name, commit) {
   return promptForText({
@@ -40,7 +68,7 @@ export function promptForForkName(name, commit) {
     label: "Name of the new tenant (letters, digits, . _ -)",
     value: `${name.slice(0, 100)}-at-${commit.txid}`,
     button: createElement("button", "primary", "Create fork"),
-    isValid: (text) => /^[A-Za-z0-9][\w.-]{0,127}$/.test(text),
+    findProblem: findNameProblem,
   });
 }
 
@@ -50,9 +78,7 @@ export async function confirmNameReuse({ name, id }) {
     title: `Reuse the name ${name}?`,
     content: [createNotice("warning", "A deleted tenant has this name",
       `It can no longer be undeleted or forked afterwards. Until its retention ends, the search finds it, and it can be downloaded as id:${id}.`)],
-    label: `Type “${name}” to confirm`,
-    button: createElement("button", "primary bad", "Reuse the name"),
-    isValid: (text) => text === name,
+    ...requireConfirmation(name, "Reuse the name"),
   }));
 }
 
@@ -67,8 +93,6 @@ export async function confirmRestore({ name, deleted_at: deletedAt }, commit, la
         "Commits made before the restore finishes are reverted too. All of them stay in the backup, so you can undo the restore."),
       createFields(describeCommit(commit)),
     ],
-    label: `Type “${name}” to confirm`,
-    button: createElement("button", "primary bad", deletedAt ? "Undelete and restore" : "Restore in place"),
-    isValid: (text) => text === name,
+    ...requireConfirmation(name, deletedAt ? "Undelete and restore" : "Restore in place"),
   }));
 }

@@ -16,7 +16,7 @@ export function createLagHistogram(buckets) {
   const maxCount = Math.max(1, ...buckets.map((bucket) => bucket.tenant_count));
   return createElement("ol", "histogram", ...buckets.map(({ max_seconds: bound, tenant_count: count }, index) => {
     const bar = createElement("div", `bar ${count === 0 ? "neutral" : getLagTone(bound ?? Infinity) || ""}`);
-    bar.style.height = `${1 + (100 * Math.log1p(count)) / Math.log1p(maxCount)}px`;
+    bar.style.setProperty("--fraction", String(Math.log1p(count) / Math.log1p(maxCount)));
     const lowerBound = formatDuration(buckets[index - 1]?.max_seconds ?? 0);
     const label = bound === null ? `Over ${lowerBound}` : `${lowerBound} – ${formatDuration(bound)}`;
     return createElement("li", {},

@@ -1,9 +1,30 @@
-// The explanation of a lost point, with the nearest restorable ones.
+// The explanation of a point that cannot be restored, with the nearest restorable ones.
 /** @import { TenantStatus } from "./types.js" */
 import { containsTime, findLostRange } from "./activity.js";
-import { createButton, createNotice } from "./components.js";
+import { createButton, createDisclosure, createNotice } from "./components.js";
 import { createElement } from "./dom.js";
-import { formatPreciseTime } from "./zone.js";
+import { formatError } from "./format.js";
+import { formatPreciseTime, formatTime } from "./zone.js";
+
+/** @type {(id: "earlier" | "later", txid: number, time: string, selectTxid: (txid: number) => void) => HTMLElement} */
+function createChoice(id, txid, time, selectTxid) {
+  return createElement("div", "row spread", `Nearest ${id} point: ${formatPreciseTime(time)}`,
+    createButton("Select", { id, class: "small", "aria-label": `Select the nearest ${id} point` }, () => selectTxid(txid)));
+}
+
+/**
+ * Explains error, whose code is point_expired. Its message also names the earlier tenants that had the name.
+ * @type {(status: TenantStatus, timestamp: string | undefined, error: unknown, selectTxid: (txid: number) => void) => HTMLElement}
+ */
+export function createTooEarlyNotice(status, timestamp, error, selectTxid) {
+  const oldest = status.restorable[0];
+  const notice = timestamp && Date.parse(timestamp) <= Date.parse(status.created_at)
+    ? createNotice("bad", "The tenant did not exist yet", `It was created at ${formatTime(status.created_at)}.`)
+    : createNotice("bad", "This point is older than the retained history");
+  const cause = formatError(error);
+  notice.append(cause.includes("id:") ? createElement("p", {}, cause) : createDisclosure("Technical details", cause));
+  return createElement("div", "stack compact", notice, oldest && createChoice("later", oldest.from_txid, oldest.from_time, selectTxid));
+}
 
 /**
  * Returns undefined unless the point is lost. A lost point may still resolve, because its metadata can outlive its data.
@@ -14,12 +35,8 @@ export function createLostNotice(status, { txid, time = NaN }, selectTxid) {
   if (!lost) return undefined;
   const earlier = status.restorable.findLast((range) => range.to_txid < lost.from_txid);
   const later = status.restorable.find((range) => range.from_txid > lost.to_txid);
-  /** @type {(id: string, nearestTxid: number, nearestTime: string) => HTMLElement} */
-  const createChoice = (id, nearestTxid, nearestTime) => createElement("div", "row spread",
-    `Nearest ${id} point: ${formatPreciseTime(nearestTime)}`,
-    createButton("Select", { id, class: "small", "aria-label": `Select the nearest ${id} point` }, () => selectTxid(nearestTxid)));
   return createElement("div", "stack compact",
     createNotice("bad", "This point is lost", "A backup object that it needs is missing or corrupt."),
-    earlier && createChoice("earlier", earlier.to_txid, earlier.to_time),
-    later && createChoice("later", later.from_txid, later.from_time));
+    earlier && createChoice("earlier", earlier.to_txid, earlier.to_time, selectTxid),
+    later && createChoice("later", later.from_txid, later.from_time, selectTxid));
 }

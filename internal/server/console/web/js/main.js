@@ -8,12 +8,12 @@ import { clearOperations } from "./operation.js";
 import { createSearch } from "./search.js";
 import { createTenantListPage } from "./tenant_list_page.js";
 import { createTenantPage } from "./tenant_page.js";
-import { createZoneSelect } from "./zone.js";
+import { createZoneField } from "./zone.js";
 
 const main = createElement("main", { tabindex: "-1" });
 const header = createElement("header", { hidden: "" },
   createBrand(), createElement("nav", {}, createElement("a", { href: "#" }, "Fleet"), " ", createElement("a", { href: "#tenants" }, "Tenants")),
-  createSearch(), createZoneSelect(), createButton("Sign out", { id: "sign-out" }, signOut));
+  createSearch(), createZoneField(), createButton("Sign out", { id: "sign-out" }, signOut));
 let pageController = new AbortController();
 
 function createBrand() {

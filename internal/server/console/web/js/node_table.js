@@ -10,6 +10,7 @@ const collator = new Intl.Collator("en", { numeric: true });
 export function classifyNode({ error, health, draining }) {
   if (error) return { severity: 4, tone: "bad", label: "Unreachable" };
   if (!health.ready) return { severity: 3, tone: "bad", label: "Not ready" };
+  if (health.lacks_replica) return { severity: 3, tone: "bad", label: "Down: no log replica" };
   if (!health.store_available || health.problems.length > 0) return { severity: 2, tone: "warning", label: "Degraded" };
   return draining ? { severity: 1, tone: "neutral", label: "Draining" } : { severity: 0, tone: "good", label: "Healthy" };
 }

@@ -1,9 +1,9 @@
 // The time field, and the preview of the commit that its text resolves to.
 /** @import { Receipt, TenantStatus } from "./types.js" */
-import { ApiError, resolvePoint } from "./api.js";
+import { ApiError, getServerTime, hasErrorCode, resolvePoint } from "./api.js";
 import { createButton, createErrorNotice, createFields } from "./components.js";
 import { createElement, setChildren } from "./dom.js";
-import { createLostNotice } from "./lost_point.js";
+import { createLostNotice, createTooEarlyNotice } from "./lost_point.js";
 import { describeCommit } from "./receipt.js";
 import { LatestTask } from "./tasks.js";
 import { parseTypedTime } from "./typed_time.js";
@@ -13,7 +13,6 @@ const typingDelay = 300;
 /** @type {Record<string, string>} */
 const errorTitles = {
   invalid_request: "This is not a valid point in time",
-  point_expired: "This point is older than the retained history",
   timestamp_uncertain: "A clock fault leaves several candidates for this time",
   not_backed_up: "This point is not in the backup yet",
 };
@@ -25,25 +24,32 @@ function listLostTxids(status) {
 
 /**
  * @param {TenantStatus} tenant
+ * @param {AbortSignal} pageSignal
  * @param {(commit?: Receipt, time?: number) => void} onChange commit is set only while the preview shows it
  */
-export function createPointPicker(tenant, onChange) {
+export function createPointPicker(tenant, pageSignal, onChange) {
   const input = createElement("input", {
     id: "point", placeholder: "yesterday 14:03:07", autocomplete: "off", spellcheck: "false", maxlength: "100", "aria-describedby": "zone-hint",
   });
   const zoneName = createElement("strong", {});
   const preview = createElement("div", { class: "stack compact preview", "aria-live": "polite" });
-  const task = new LatestTask();
+  const task = new LatestTask(pageSignal);
   let status = tenant;
   /** @type {Record<string, string> | undefined} the txid or timestamp that the text means */
   let selectedPoint;
+  let shownTxid = 0;
+  const previous = createButton("← Previous commit", { class: "small", id: "previous-commit" }, () => selectTxid(shownTxid - 1));
+  const next = createButton("Next commit →", { class: "small", id: "next-commit" }, () => selectTxid(shownTxid + 1));
+
+  function updateButtons() {
+    previous.disabled = shownTxid <= status.restorable[0]?.from_txid;
+    next.disabled = shownTxid >= status.commit_txid;
+  }
 
   /** @type {(commit: Receipt, timestamp?: string) => void} */
   function showCommit(commit, timestamp) {
-    const previous = createButton("← Previous commit", { class: "small", id: "previous-commit" }, () => selectTxid(commit.txid - 1));
-    const next = createButton("Next commit →", { class: "small", id: "next-commit" }, () => selectTxid(commit.txid + 1));
-    previous.disabled = commit.txid <= status.restorable[0]?.from_txid;
-    next.disabled = commit.txid >= status.commit_txid;
+    shownTxid = commit.txid;
+    updateButtons();
     setChildren(preview,
       createElement("h3", {}, timestamp ? `Last commit at or before ${formatPreciseTime(timestamp)}` : "Selected commit"),
       createFields(describeCommit(commit)), createElement("div", "row", previous, next));
@@ -52,6 +58,7 @@ export function createPointPicker(tenant, onChange) {
 
   /** @param {unknown} error */
   function showError(error) {
+    if (hasErrorCode(error, "point_expired")) return setChildren(preview, createTooEarlyNotice(status, selectedPoint?.timestamp, error, selectTxid));
     setChildren(preview, createErrorNotice((error instanceof ApiError && errorTitles[error.code]) || "Cannot find the commit", error));
   }
 
@@ -106,7 +113,7 @@ export function createPointPicker(tenant, onChange) {
       createElement("div", "stack compact",
         createElement("label", { for: "point" }, "The database as it was at"), input,
         createElement("p", { id: "zone-hint" }, "A time without an offset is in ", zoneName, ", the time zone selected above."),
-        createElement("p", "muted", "Also accepted: 2026-03-01 14:03:07 +01:00 · 10m ago · now · txid 1042")),
+        createElement("p", "muted", "Also accepted: 2026-03-01 14:03:07 +01:00 · 3:27 pm Kolkata · 10m ago · now · txid 1042")),
       preview),
     applyZone,
     focusInput: () => input.focus({ preventScroll: true }),
@@ -115,12 +122,13 @@ export function createPointPicker(tenant, onChange) {
       const hasLossChanged = listLostTxids(current) !== listLostTxids(status);
       const point = selectedPoint;
       status = current;
+      updateButtons();
       if (hasLossChanged && point) task.run(0, (signal) => previewPoint(point, signal), showError);
     },
-    /** @param {number} time */
+    /** @param {number} time Infinity is the present */
     selectTime(time) {
-      input.value = formatTime(time);
-      updatePreview(typingDelay / 2, time);
+      input.value = time === Infinity ? "now" : formatTime(time);
+      updatePreview(typingDelay / 2, Math.min(time, getServerTime()));
     },
   };
 }

@@ -47,6 +47,14 @@ function createStateLabel({ owner, deleted_at: deletedAt, name_reused: isNameReu
   return createBadge("neutral", isNameReused ? `Deleted ${formatTime(deletedAt)}, name reused` : "Deleted");
 }
 
+/**
+ * No text of a one-line field starts with a slash, so there the key opens the search.
+ * @param {Element | null} focused
+ */
+function isSlashText(focused) {
+  return focused instanceof HTMLInputElement && focused.selectionStart ? true : Boolean(focused?.matches("textarea, dialog *, #token"));
+}
+
 export function createSearch() {
   const input = createElement("input", {
     id: "search", role: "combobox", placeholder: "Find a tenant by name (press /)", autocomplete: "off", spellcheck: "false",
@@ -57,6 +65,8 @@ export function createSearch() {
   /** @type {TenantEntry[]} */
   let matches = [];
   let activeIndex = -1;
+  // matchedText is the text that matches belongs to. isEnterPending is set if Enter preceded them.
+  let matchedText = "", isEnterPending = false;
 
   /** @type {(tenants: TenantEntry[], message?: string) => void} */
   function showMatches(tenants, message) {
@@ -85,6 +95,7 @@ export function createSearch() {
 
   function closeList() {
     task.abort();
+    [matchedText, isEnterPending] = ["", false];
     showMatches([]);
   }
 
@@ -95,27 +106,45 @@ export function createSearch() {
     location.hash = getTenantHash(name);
   }
 
-  input.addEventListener("input", () => {
+  /** Opens the selected tenant, the one with the typed name, or the only match. Among several, it selects the first. */
+  function openMatch() {
+    const text = input.value.trim();
+    isEnterPending = activeIndex < 0 && matchedText !== text;
+    if (activeIndex >= 0) openTenant(getAddress(matches[activeIndex]));
+    else if (matches.some((tenant) => tenant.name === text && !tenant.name_reused)) openTenant(text);
+    else if (isEnterPending) return;
+    else if (matches.length > 1) activateOption(0);
+    else openTenant(matches.length === 1 ? getAddress(matches[0]) : text);
+  }
+
+  input.addEventListener("input", async () => {
     const text = input.value.trim();
     if (!text) return closeList();
     activateOption(-1);
-    task.run(150, (signal) => findTenants(text, signal, (tenants, warning) => {
+    isEnterPending = false;
+    await task.run(150, (signal) => findTenants(text, signal, (tenants, warning) => {
       const hint = tenants.length > maxMatchCount ? "More tenants match. Keep typing." : "";
       const message = tenants.length === 0 ? `No live tenant has “${text}” in its name.` : hint;
+      matchedText = text;
       showMatches(tenants.slice(0, maxMatchCount), `${message} ${warning}`.trim());
-    }), (error) => showMatches([], `${formatError(error)} Enter opens the name as typed.`));
+      if (isEnterPending && matches.some((tenant) => tenant.name === text)) openMatch();
+    }), (error) => {
+      matchedText = text;
+      showMatches([], `${formatError(error)} Enter opens the name as typed.`);
+    });
+    if (isEnterPending && !task.isRunning) openMatch();
   });
   input.addEventListener("keydown", (event) => {
     if (event.key === "ArrowDown") activateOption(Math.min(activeIndex + 1, matches.length - 1));
     else if (event.key === "ArrowUp") activateOption(Math.max(activeIndex - 1, -1));
     else if (event.key === "Escape") closeList();
-    else if (event.key === "Enter" && input.value.trim()) openTenant(activeIndex < 0 ? input.value.trim() : getAddress(matches[activeIndex]));
+    else if (event.key === "Enter" && input.value.trim()) openMatch();
     else return;
     event.preventDefault();
   });
   input.addEventListener("blur", closeList);
   addEventListener("keydown", (event) => {
-    if (event.key !== "/" || document.activeElement?.matches("input, select")) return;
+    if (event.key !== "/" || isSlashText(document.activeElement)) return;
     event.preventDefault();
     input.focus();
   });

@@ -1,4 +1,5 @@
 // Scheduling of repeated and superseded requests.
+import { hasErrorCode } from "./api.js";
 
 /** @type {(milliseconds: number) => Promise<void>} */
 export function sleep(milliseconds) {
@@ -10,15 +11,33 @@ export function sleep(milliseconds) {
  * @type {(periodMilliseconds: number, signal: AbortSignal, refresh: () => Promise<void>) => Promise<void>}
  */
 export async function pollWhileVisible(periodMilliseconds, signal, refresh) {
+  let endWait = () => {};
+  document.addEventListener("visibilitychange", () => endWait(), { signal });
   for (let isFirst = true; !signal.aborted; isFirst = false) {
     if (isFirst || !document.hidden) await refresh();
-    await sleep(periodMilliseconds);
+    await new Promise((resolve) => setTimeout((endWait = () => resolve(undefined)), periodMilliseconds));
   }
+}
+
+/** Repeats each LatestTask of the page whose last run failed for a transient cause. */
+export function retryFailedTasks() {
+  dispatchEvent(new Event("retry"));
 }
 
 /** Runs one task at a time, so that a late response never replaces a newer one. */
 export class LatestTask {
   #controller = new AbortController();
+  /** @type {(() => void) | undefined} */
+  #retry;
+  #pageSignal;
+  isRunning = false;
+
+  /** @param {AbortSignal} [pageSignal] aborts every run. Without it, retryFailedTasks has no effect. */
+  constructor(pageSignal) {
+    this.#pageSignal = pageSignal;
+    pageSignal?.addEventListener("abort", () => this.abort());
+    if (pageSignal) addEventListener("retry", () => this.#retry?.(), { signal: pageSignal });
+  }
 
   /**
    * Aborts the previous task. onError is not called for an aborted one.
@@ -28,16 +47,23 @@ export class LatestTask {
    */
   async run(delayMilliseconds, task, onError) {
     this.abort();
+    if (this.#pageSignal?.aborted) return;
     const { signal } = (this.#controller = new AbortController());
+    this.isRunning = true;
     await sleep(delayMilliseconds);
     try {
       if (!signal.aborted) await task(signal);
     } catch (error) {
-      if (!signal.aborted) onError(error);
+      if (signal.aborted) return;
+      if (hasErrorCode(error, "unavailable", "outcome_unknown", "not_backed_up")) this.#retry = () => this.run(0, task, onError);
+      onError(error);
     }
+    if (!signal.aborted) this.isRunning = false;
   }
 
   abort() {
+    this.#retry = undefined;
+    this.isRunning = false;
     this.#controller.abort();
   }
 }

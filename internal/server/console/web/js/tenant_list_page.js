@@ -41,7 +41,7 @@ export function createTenantListPage(signal) {
     sort: createSelect("list-sort", "Order", { name: "By name", lag: "Highest lag first", size: "Largest first" }),
   };
   const results = createElement("div", { id: "tenant-list", class: "stack" }, createElement("p", "empty", "Loading…"));
-  const task = new LatestTask();
+  const task = new LatestTask(signal);
 
   /** @type {(cursors: string[], delay: number) => void} cursors has that of each page up to the one to show */
   function showPage(cursors, delay) {
@@ -60,7 +60,6 @@ export function createTenantListPage(signal) {
   }
 
   for (const field of Object.values(filters)) field.addEventListener("input", () => showPage([""], typingDelay));
-  signal.addEventListener("abort", () => task.abort());
   showPage([""], 0);
   return createElement("div", "stack", createElement("h1", {}, "Tenants"),
     createCard("Live tenants", null, createElement("div", "fields", ...Object.values(filters)), results));

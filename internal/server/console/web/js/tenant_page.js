@@ -4,7 +4,9 @@ import { createActions } from "./actions.js";
 import { hasErrorCode, loadStatus, readTenantResource } from "./api.js";
 import { createButton, createCard, createErrorNotice, createNotice, getTenantHash } from "./components.js";
 import { createElement, patchChildren, setChildren } from "./dom.js";
+import { createFreshnessNotice } from "./freshness.js";
 import { createPointPicker } from "./point_picker.js";
+import { createOutageNotice } from "./store_outage.js";
 import { LatestTask, pollWhileVisible } from "./tasks.js";
 import { createGenerationTable, createTenantSummary } from "./tenant_summary.js";
 import { Timeline } from "./timeline.js";
@@ -27,23 +29,21 @@ function createReplacementNotice(shown, successor) {
 
 /**
  * Returns the parts of the page, which belong to the id of tenant for good.
- * @type {(tenant: TenantStatus, pageSignal: AbortSignal, onChanged: () => void) => {
- *   element: HTMLElement, start(): void, update(status: TenantStatus, signal: AbortSignal): Promise<void>}}
+ * @type {(tenant: TenantStatus, pageSignal: AbortSignal, summary: HTMLElement, onChanged: () => void) => {
+ *   element: HTMLElement, start(): void, update(status: TenantStatus): void}}
  */
-function createTenantView(tenant, pageSignal, onChanged) {
-  const summary = createElement("div", "stack");
+function createTenantView(tenant, pageSignal, summary, onChanged) {
+  const generationTask = new LatestTask(pageSignal);
   const generationSlot = createElement("div", "stack");
   const actions = createActions(tenant, pageSignal, onChanged);
   const timeline = new Timeline(pageSignal, (time) => picker.selectTime(time));
-  const picker = createPointPicker(tenant, (commit, time) => {
+  const picker = createPointPicker(tenant, pageSignal, (commit, time) => {
     actions.setCommit(commit);
     timeline.setCursor(time);
   });
   const element = createElement("div", "stack",
     summary, timeline.element, createCard("Recover a point in time", null, picker.element, actions.element), actions.outcome,
     createCard("Backup generations", actions.verifyButton, generationSlot));
-  /** @type {Generation[]} */
-  let generations = [];
 
   addEventListener("zonechange", picker.applyZone, { signal: pageSignal });
   return {
@@ -52,7 +52,7 @@ function createTenantView(tenant, pageSignal, onChanged) {
       if (document.activeElement?.matches("main")) picker.focusInput();
       actions.resumeLastOperation();
     },
-    async update(status, signal) {
+    update(status) {
       if (status.id !== tenant.id) {
         actions.markReplaced();
         if (element.contains(summary)) setChildren(element, createReplacementNotice(tenant, status), actions.outcome);
@@ -61,12 +61,22 @@ function createTenantView(tenant, pageSignal, onChanged) {
       patchChildren(summary, ...createTenantSummary(status));
       picker.setStatus(status);
       actions.setStatus(status);
-      timeline.setHistory(status, generations);
-      ({ generations } = await readTenantResource(tenant, "generations", {}, signal));
-      timeline.setHistory(status, generations);
-      patchChildren(generationSlot, createGenerationTable(generations));
+      timeline.setStatus(status);
+      if (generationTask.isRunning) return;
+      generationTask.run(0, async (signal) => {
+        /** @type {{generations: Generation[]}} */
+        const { generations } = await readTenantResource(tenant, "generations", {}, signal);
+        timeline.setGenerations(generations);
+        patchChildren(generationSlot, createGenerationTable(generations));
+      }, (error) => patchChildren(generationSlot, createErrorNotice("Cannot list the generations", error)));
     },
   };
+}
+
+/** @param {unknown} error of a status request */
+function getErrorTitle(error) {
+  if (hasErrorCode(error, "tenant_not_found", "invalid_request")) return "No such tenant";
+  return hasErrorCode(error, "unavailable") ? "The tenant is down; retrying" : "Cannot update the tenant; retrying";
 }
 
 /**
@@ -74,35 +84,33 @@ function createTenantView(tenant, pageSignal, onChanged) {
  * @type {(address: string, expectedId: string | null, pageSignal: AbortSignal) => HTMLElement}
  */
 export function createTenantPage(address, expectedId, pageSignal) {
-  const errorSlot = createElement("div", "stack", createElement("p", "empty", "Loading…"));
-  const page = createElement("div", "stack", errorSlot);
-  const task = new LatestTask();
+  const summary = createElement("div", "stack");
+  const freshness = createFreshnessNotice([summary], getErrorTitle);
+  const content = createElement("div", "stack", createElement("p", "empty", "Loading…"));
+  const task = new LatestTask(pageSignal);
   /** @type {ReturnType<typeof createTenantView> | undefined} */
   let view;
 
   /** @param {AbortSignal} signal */
   async function loadTenant(signal) {
-    const status = await loadStatus(address, signal);
+    const status = await freshness.trackRefresh(signal, () => loadStatus(address, signal));
+    if (!view && !signal.aborted) setChildren(content);
+    if (!status) return;
     if (!view && expectedId && status.id !== expectedId) return location.replace(getTenantHash(`id:${expectedId}`));
     if (!view) {
-      view = createTenantView(status, pageSignal, refreshTenant);
-      patchChildren(errorSlot);
-      page.append(view.element);
+      view = createTenantView(status, pageSignal, summary, refreshTenant);
+      content.append(view.element);
       view.start();
     }
-    await view.update(status, signal);
-    patchChildren(errorSlot);
+    view.update(status);
   }
 
   /** @returns {Promise<void>} */
   function refreshTenant() {
-    return task.run(0, (signal) => loadTenant(AbortSignal.any([signal, pageSignal])), (error) => {
-      const isAbsent = hasErrorCode(error, "tenant_not_found", "invalid_request");
-      patchChildren(errorSlot, createErrorNotice(isAbsent ? "No such tenant" : "Cannot update the tenant; retrying", error));
-    });
+    return task.run(0, loadTenant, reportError);
   }
 
   addEventListener("zonechange", refreshTenant, { signal: pageSignal });
   pollWhileVisible(refreshPeriod, pageSignal, refreshTenant);
-  return page;
+  return createElement("div", "stack", createOutageNotice(pageSignal), freshness.element, content);
 }

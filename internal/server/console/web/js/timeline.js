@@ -1,10 +1,9 @@
 // The interactive timeline: its visible interval, and pointer and keyboard input.
-/** @import { Bucket, Generation, Interval, TenantStatus } from "./types.js" */
-import { loadActivity } from "./activity.js";
+/** @import { Activity, Generation, Interval, TenantStatus } from "./types.js" */
+import { ActivityCounter } from "./activity.js";
 import { getServerTime } from "./api.js";
 import { createButton, createCard } from "./components.js";
 import { createElement, patchChildren } from "./dom.js";
-import { formatError } from "./format.js";
 import { LatestTask } from "./tasks.js";
 import { createActivityMarks, createCaption, createHistoryMarks, createLegend, createMark, createTicks, createTooltip } from "./timeline_marks.js";
 import { formatTime } from "./zone.js";
@@ -26,7 +25,8 @@ export class Timeline {
     this.#activityLayer, this.#historyLayer, this.#cursorLayer, this.#hoverLayer);
   #presets = Object.entries(presetDurations).map(([label, duration]) =>
     ({ duration, button: createButton(label, "small", () => this.#showRecent(duration)) }));
-  #activityTask = new LatestTask();
+  #activityTask;
+  #counter = new ActivityCounter();
   /** @type {Interval} */
   #view = { start: 0, end: 1 };
   /** @type {number | undefined} the duration of the selected preset */
@@ -35,8 +35,8 @@ export class Timeline {
   #status;
   /** @type {Generation[]} */
   #generations = [];
-  /** @type {Bucket[]} */
-  #buckets = [];
+  /** @type {Activity | undefined} */
+  #activity;
   /** @type {number | undefined} */
   #cursorTime;
   /** @type {number | undefined} */
@@ -45,13 +45,13 @@ export class Timeline {
 
   /**
    * @param {AbortSignal} signal aborts when the page is left
-   * @param {(time: number) => void} onSelect receives a whole second
+   * @param {(time: number) => void} onSelect receives a whole second, or Infinity for the present
    */
   constructor(signal, onSelect) {
     this.#onSelect = onSelect;
     this.element = createCard("Timeline", createElement("div", "row", ...this.#presets.map((preset) => preset.button)),
       createElement("div", "stack compact", this.#plot, this.#axis, createLegend()));
-    signal.addEventListener("abort", () => this.#activityTask.abort());
+    this.#activityTask = new LatestTask(signal);
     this.#plot.addEventListener("pointerdown", (event) => {
       if (event.button !== 0) return;
       this.#dragStartX = event.clientX;
@@ -63,27 +63,30 @@ export class Timeline {
     this.#plot.addEventListener("keydown", (event) => {
       if (!(event.key in keySteps)) return;
       event.preventDefault();
-      this.#selectTime((this.#cursorTime ?? this.#view.end) + keySteps[event.key]);
+      this.#moveCursor(keySteps[event.key]);
     });
   }
 
   /**
-   * The view advances only with a new generation, so that it does not move under the pointer.
+   * The view of a preset follows the present, except during a drag.
    * @param {TenantStatus} status
-   * @param {Generation[]} generations
    */
-  setHistory(status, generations) {
-    const isNewGeneration = status.generation !== this.#status?.generation;
+  setStatus(status) {
     this.#status = status;
-    this.#generations = generations;
-    if (isNewGeneration && this.#presetDuration) this.#showRecent(this.#presetDuration);
+    if (this.#presetDuration && this.#dragStartX === undefined) this.#showRecent(this.#presetDuration);
     else this.#drawHistory(status);
+  }
+
+  /** @param {Generation[]} generations */
+  setGenerations(generations) {
+    this.#generations = generations;
+    if (this.#status) this.#drawHistory(this.#status);
   }
 
   /** @param {number | undefined} time */
   setCursor(time) {
     this.#cursorTime = time;
-    patchChildren(this.#cursorLayer, time !== undefined && createMark(this.#view, "cursor", time));
+    patchChildren(this.#cursorLayer, time !== undefined && createMark(this.#view, "cursor", this.#presetDuration ? Math.min(time, this.#view.end) : time));
     Object.assign(this.#plot, {
       ariaValueMin: this.#view.start, ariaValueMax: this.#view.end, ariaValueNow: time ?? this.#view.end,
       ariaValueText: time === undefined ? "No time selected" : formatTime(time),
@@ -114,15 +117,25 @@ export class Timeline {
     const status = this.#status;
     if (!status) return;
     this.#view = { start: Math.min(start, end - minViewDuration), end };
+    const isAdvance = presetDuration !== undefined && presetDuration === this.#presetDuration;
     this.#presetDuration = presetDuration;
-    this.#buckets = [];
     this.#presets.forEach(({ button, duration }) => (button.ariaPressed = String(duration === presetDuration)));
     this.#drawHistory(status);
-    patchChildren(this.#activityLayer, createCaption("Counting commits…"));
+    if (!isAdvance) this.#activity = undefined;
+    this.#drawActivity();
+    // A count that takes longer than a refresh would otherwise never finish.
+    if (isAdvance && this.#activityTask.isRunning) return;
     this.#activityTask.run(0, async (signal) => {
-      this.#buckets = await loadActivity(status, this.#view, signal);
-      patchChildren(this.#activityLayer, ...createActivityMarks(this.#view, this.#buckets));
-    }, (error) => patchChildren(this.#activityLayer, createCaption(`Cannot count commits. ${formatError(error)}`)));
+      this.#activity = await this.#counter.loadActivity(status, this.#view, signal);
+      this.#drawActivity();
+    }, () => {
+      this.#activity = undefined;
+      patchChildren(this.#activityLayer, createCaption("Cannot count the commits at the moment"));
+    });
+  }
+
+  #drawActivity() {
+    patchChildren(this.#activityLayer, ...(this.#activity ? createActivityMarks(this.#view, this.#activity) : [createCaption("Counting commits…")]));
   }
 
   /** @param {number} clientX */
@@ -140,7 +153,7 @@ export class Timeline {
   /** @param {number} clientX */
   #showHover(clientX) {
     const { start, end } = this.#getDraggedInterval(clientX);
-    patchChildren(this.#hoverLayer, createMark(this.#view, "hover", start, end), createTooltip(this.#view, this.#getTimeAt(clientX), this.#buckets));
+    patchChildren(this.#hoverLayer, createMark(this.#view, "hover", start, end), createTooltip(this.#view, this.#getTimeAt(clientX), this.#activity?.buckets ?? []));
   }
 
   #clearHover() {
@@ -154,6 +167,14 @@ export class Timeline {
     if (Math.abs(clientX - this.#dragStartX) < minDragPixels) this.#selectTime(this.#getTimeAt(clientX));
     else this.#showInterval(this.#getDraggedInterval(clientX));
     this.#clearHover();
+  }
+
+  /** @param {number} step in milliseconds. The first step without a cursor selects the end of the view. */
+  #moveCursor(step) {
+    if (this.#presetDuration) this.#showRecent(this.#presetDuration);
+    const time = this.#cursorTime === undefined && step !== -Infinity ? Infinity : (this.#cursorTime ?? 0) + step;
+    if (this.#presetDuration && time >= this.#view.end) this.#onSelect(Infinity);
+    else this.#selectTime(time);
   }
 
   /** @param {number} time is rounded to the nearest whole second in the view */

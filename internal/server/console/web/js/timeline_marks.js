@@ -1,5 +1,5 @@
 // The elements that the timeline draws for a visible interval.
-/** @import { Bucket, Generation, Interval, TenantStatus, TxidRange } from "./types.js" */
+/** @import { Activity, Bucket, Generation, Interval, TenantStatus, TxidRange } from "./types.js" */
 import { createElement } from "./dom.js";
 import { formatDuration, formatQuantity } from "./format.js";
 import { describeReason } from "./tenant_summary.js";
@@ -52,8 +52,8 @@ export function createCaption(text) {
   return createElement("span", "caption muted", text);
 }
 
-/** @type {(view: Interval, buckets: Bucket[]) => HTMLElement[]} */
-export function createActivityMarks(view, buckets) {
+/** @type {(view: Interval, activity: Activity) => HTMLElement[]} */
+export function createActivityMarks(view, { buckets, bucketDuration }) {
   if (buckets.length === 0) return [createCaption("No restorable commits in this period")];
   const peakCount = Math.max(...buckets.map((bucket) => bucket.commitCount));
   const bars = buckets.map(({ start, end, commitCount }) => {
@@ -62,8 +62,7 @@ export function createActivityMarks(view, buckets) {
     return bar;
   });
   const totalCount = buckets.reduce((sum, bucket) => sum + bucket.commitCount, 0);
-  const bucketSeconds = (buckets[0].end - buckets[0].start) / 1000;
-  return [...bars, createCaption(`${formatQuantity(totalCount, "commit")} shown · ${formatDuration(bucketSeconds)} per bar`)];
+  return [...bars, createCaption(`${formatQuantity(totalCount, "commit")} shown · ${formatDuration(bucketDuration / 1000)} per bar`)];
 }
 
 /** @param {Interval} view */

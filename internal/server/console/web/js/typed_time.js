@@ -2,9 +2,10 @@
 // are applied: they also format every time on the page, and may be newer or older than the node's.
 import { ApiError, callApi, getServerTime } from "./api.js";
 import { getZone } from "./zone.js";
+import { findZone } from "./zone_names.js";
 
 const day = 86_400_000;
-const zoneNamePattern = /(?<=\s)[A-Za-z]+(\/[A-Za-z_-]+)+(?!\S)/;
+const maxZoneWordCount = 3;
 
 /**
  * Returns the offset of zone at time, such as +01:00.
@@ -34,14 +35,30 @@ function findOffset(zone, wallClock) {
 }
 
 /**
+ * Replaces the zone name or city in text, if any, by "local". The node reads UTC and offsets itself.
+ * @type {(text: string) => {localText: string, zone: string}}
+ */
+function extractZone(text) {
+  const words = text.split(/\s+/);
+  for (let start = 1; start < words.length; start++) {
+    for (let count = maxZoneWordCount; count > 0; count--) {
+      const zone = findZone(words.slice(start, start + count).join(" "));
+      if (zone && !/^utc$/i.test(words[start])) return { localText: words.toSpliced(start, count, "local").join(" "), zone };
+    }
+    if (/^[A-Za-z]+\/[A-Za-z_/-]+$/.test(words[start])) throw new ApiError({ code: "invalid_request", message: `“${words[start]}” is not a known time zone` });
+  }
+  return { localText: text, zone: getZone() };
+}
+
+/**
  * Returns an RFC 3339 time.
  * @type {(text: string, signal: AbortSignal) => Promise<string>}
  */
 export async function parseTypedTime(text, signal) {
-  const zone = zoneNamePattern.exec(text)?.[0] ?? getZone();
+  const { localText, zone } = extractZone(text);
   const offset = formatOffset(zone, getServerTime());
   /** @type {{timestamp: string, local?: boolean}} */
-  const { timestamp, local } = await callApi("time", { query: { text: text.replace(zoneNamePattern, "local"), offset }, signal });
+  const { timestamp, local } = await callApi("time", { query: { text: localText, offset }, signal });
   if (!local) return timestamp;
   // A Date would drop the digits after the milliseconds.
   const [, seconds, fraction] = /^(.{19})(.*)Z$/.exec(timestamp) ?? [];

@@ -37,12 +37,13 @@ export interface FleetNode {
   id: string;
   failure_domain: string;
   draining: boolean;
-  health: { ready: boolean; store_available: boolean; problems: string[]; waiting_tenants?: string[] };
+  health: { ready: boolean; store_available: boolean; problems: string[]; lacks_replica?: boolean; waiting_tenants?: string[] };
   version: string;
   tenant_count: number;
   log_bytes: number;
   disk_free_bytes: number;
   error?: string;
+  may_own_tenants?: boolean;
 }
 
 export interface Fleet {
@@ -53,6 +54,10 @@ export interface Fleet {
   nodes: FleetNode[];
   worst: TenantStatus[];
   unprotected: TenantStatus[];
+  incomplete_count: number;
+  incomplete: string[];
+  down_count?: number;
+  down?: string[];
   mirrors?: FleetMirror[];
 }
 
@@ -82,4 +87,6 @@ export type Child = Node | string | false | null | undefined;
 export type Tone = "good" | "warning" | "bad" | "neutral";
 export interface Interval { start: number; end: number }
 export interface Bucket extends Interval { commitCount: number }
+/** buckets has only those with commits. */
+export interface Activity { buckets: Bucket[]; bucketDuration: number }
 export interface Column<Row> { title: string; numeric?: boolean; render(row: Row): Child }

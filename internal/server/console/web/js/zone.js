@@ -1,9 +1,8 @@
 // The selected time zone, and the text form of times in it.
 import { createElement } from "./dom.js";
+import { browserZone, findZone, zones } from "./zone_names.js";
 
-const browserZone = Intl.DateTimeFormat().resolvedOptions().timeZone;
-const zones = [...new Set(["UTC", browserZone, ...Intl.supportedValuesOf("timeZone")])];
-let selectedZone = zones.find((zone) => zone === sessionStorage.getItem("zone")) ?? browserZone;
+let selectedZone = findZone(sessionStorage.getItem("zone") ?? "") ?? browserZone;
 let timeFormat = createTimeFormat();
 
 function createTimeFormat() {
@@ -17,17 +16,33 @@ export function getZone() {
   return selectedZone;
 }
 
-/** Returns the control that selects the zone. It dispatches "zonechange" on window. */
-export function createZoneSelect() {
-  const select = createElement("select", { id: "zone" }, ...zones.map((zone) => createElement("option", {}, zone)));
-  select.value = selectedZone;
-  select.addEventListener("change", () => {
-    selectedZone = select.value;
-    timeFormat = createTimeFormat();
-    sessionStorage.setItem("zone", selectedZone);
-    dispatchEvent(new Event("zonechange"));
+/** @param {string} zone */
+function selectZone(zone) {
+  if (zone === selectedZone) return;
+  selectedZone = zone;
+  timeFormat = createTimeFormat();
+  sessionStorage.setItem("zone", selectedZone);
+  dispatchEvent(new Event("zonechange"));
+}
+
+/** Returns the field that selects the zone by its name or city. It dispatches "zonechange" on window. */
+export function createZoneField() {
+  const input = createElement("input", { id: "zone", list: "zones", value: selectedZone, autocomplete: "off", spellcheck: "false" });
+  // The browser suggests only the zones that contain the text, so editing starts with none.
+  input.addEventListener("focus", () => Object.assign(input, { value: "", placeholder: selectedZone }));
+  input.addEventListener("blur", () => (input.value = selectedZone));
+  input.addEventListener("input", () => {
+    input.setCustomValidity("");
+    selectZone(findZone(input.value) ?? selectedZone);
   });
-  return createElement("div", "row", createElement("label", { for: "zone", class: "muted" }, "Time zone"), select);
+  input.addEventListener("keydown", (event) => {
+    if (event.key !== "Enter" || !input.value) return;
+    if (findZone(input.value)) input.value = selectedZone;
+    else input.setCustomValidity(`“${input.value}” is not a time zone. Type a name from the list, or its city, such as Berlin.`);
+    input.reportValidity();
+  });
+  return createElement("div", "row", createElement("label", { for: "zone", class: "muted" }, "Time zone"), input,
+    createElement("datalist", { id: "zones" }, ...zones.map((value) => createElement("option", { value }))));
 }
 
 /** @param {string | number} time */
