@@ -37,7 +37,6 @@ Independent testers noted these while they checked the [fixes](bugs). None is co
 | Forks | With 140 failing manifests in one token's listing, another token's listing took 14 s, in one run (n2335). With one, it took 0.2 s. |
 | Bucket move | By the code, calls that name a tenant by `id:` skip the wait after a pause, and pauses that recur within 1 s of running time prolong that wait while the store is down (n2103). A replica that deletes one rehearsal marker deletes the latest one too, so running nodes miss the others. |
 | Emptied bucket | A replica copy of an earlier stream kept failing a drain with `conflict` after the rebuild, because its commits are in no segment. It did so for over a minute, in one run. Eleven targeted runs did not repeat it. O9 allows that answer, and its message gives the remedy. |
-| Accepted loss | At a load average near 500, `TestCommitsBeyondAnAcceptedLossAreQuarantined` once found the recovering node's own copy in the quarantine. By the code, a copy whose fence takes longer than the round's timeout counts as unreachable, also on that node, so `accept-loss` would give up commits that a slow disk still holds. They are kept and reported. |
 | Expiry of a source | It now lists the source's fork entries, and reads the manifest of each fork without a pin. That cost was not measured for a source with thousands of former forks. |
 
 No tester ran clock steps on real processes. SeaweedFS under load and rotations of secrets and certificates were run, without a find.

@@ -121,6 +121,12 @@ func (m *Membership) Probe(ctx context.Context, node string, maxAge time.Duratio
 	return m.SendProbe(ctx, node, ProbeTimeout)
 }
 
+// IsRunning reports whether node answers a probe now.
+func (m *Membership) IsRunning(ctx context.Context, node string) bool {
+	_, err := m.SendProbe(ctx, node, ProbeTimeout)
+	return err == nil
+}
+
 // SendProbe is Probe without a cached result.
 func (m *Membership) SendProbe(ctx context.Context, node string, timeout time.Duration) (Status, error) {
 	record, err := m.GetContactRecord(ctx, node)

@@ -2,12 +2,14 @@ package replication
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -255,6 +257,26 @@ func TestCommitsBeyondAnAcceptedLossAreQuarantined(t *testing.T) {
 	frames, err := kept.ReadFrames(0, batchBytes)
 	require.NoError(t, errors.Join(err, kept.Close()))
 	require.EqualValues(t, c.readIndex().Losses[0].EndOffset, len(frames))
+}
+
+func TestLossIsRefusedWhileARunningNodeHasNotReportedItsCopy(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 2)
+	c.setStoreBlocked(true)
+	c.commitEntries(1)
+	c.nodes[2].stopService()
+	c.commitEntries(2)
+	c.stopAllServices()
+	var isRunning atomic.Bool
+	isRunning.Store(true)
+	c.nodes[2].options.IsRunning = func(_ context.Context, node string) bool { return node == "n1" && isRunning.Load() }
+	c.nodes[2].startService()
+
+	_, err := c.nodes[2].service.Recover(t.Context(), c.id, true)
+	require.ErrorContains(t, err, "node n1 is running")
+	require.NotEqual(t, pack.StateSealed, c.readIndex().State)
+	isRunning.Store(false)
+	require.True(t, c.nodes[2].recoverLog(true).Sealed)
 }
 
 func TestUnacknowledgedTailIsNotQuarantined(t *testing.T) {

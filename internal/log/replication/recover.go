@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/log/replication/protocol"
 	"bilberry.dev/bilberry/internal/log/stream"
@@ -141,6 +142,9 @@ func (s *Service) attemptRecovery(ctx context.Context, reader *tailReader, accep
 		return report, s.reportNoQuorum(report)
 	}
 	if !report.HasQuorum {
+		if err := s.checkSilentNodesStopped(ctx, report); err != nil {
+			return report, err
+		}
 		s.repairPiecesBeforeLoss(ctx, log, report.Copies)
 	}
 	sealOptions := stream.SealOptions{Clock: s.options.Clock, LacksQuorum: !report.HasQuorum}
@@ -201,6 +205,17 @@ func (s *Service) findRemovedNodes(ctx context.Context, assessment protocol.Asse
 		}
 	}
 	return nodes
+}
+
+// checkSilentNodesStopped refuses a loss while a running node has not fenced its copy, which may hold the commits at stake.
+func (s *Service) checkSilentNodesStopped(ctx context.Context, report Report) error {
+	for _, node := range report.ListNodes(protocol.ConditionUnreachable) {
+		if node == s.options.NodeID || s.options.IsRunning != nil && s.options.IsRunning(ctx, node) {
+			return failure.Errorf(failure.Conflict, "node %s is running, but has not reported its copy of the log of node %s in time; "+
+				"repeat the call, or stop that node if its disk has failed", node, report.Stream.Node)
+		}
+	}
+	return nil
 }
 
 func (s *Service) reportNoQuorum(report Report) error {

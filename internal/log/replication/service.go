@@ -71,6 +71,8 @@ type Options struct {
 	OnSealed func(id chain.StreamID, epoch uint64, silentSince time.Time)
 	// IsRemoved, if set, reports whether an operator has declared the machine of node gone.
 	IsRemoved func(ctx context.Context, node string) bool
+	// IsRunning, if set, reports whether node answers a call that does not need its disk.
+	IsRunning func(ctx context.Context, node string) bool
 	// WatchAddresses, if set, returns a function that fails if a message that one of nodes has
 	// sent since the call may come from a replaced process.
 	WatchAddresses func(ctx context.Context, nodes []string) (checkAddress func(node string) error)

@@ -249,6 +249,7 @@ func (n *node) newReplication(lifetime context.Context) (*replication.Service, e
 		Candidates:           func() []string { return n.membership.ListReplicaCandidates(lifetime) },
 		FindMisplacedReplica: n.membership.FindMisplacedReplica,
 		IsRemoved:            n.membership.IsRemoved,
+		IsRunning:            n.membership.IsRunning,
 		WatchAddresses:       n.membership.WatchAddresses,
 		OnNoQuorum:           n.blockedLogs.AddReport,
 		OnSealed: func(id chain.StreamID, epoch uint64, silentSince time.Time) {
