@@ -1,22 +1,14 @@
 package engine
 
 import (
-	"encoding/binary"
 	"fmt"
 	"io"
 	"strconv"
 
 	"github.com/ncruces/go-sqlite3"
 
+	"bilberry.dev/bilberry/internal/format/btree"
 	"bilberry.dev/bilberry/internal/sqlite/sqlscript"
-)
-
-// The layout of an index b-tree page (https://sqlite.org/fileformat2.html#b_tree_pages).
-const (
-	interiorIndexPageType = 2
-	cellCountOffset       = 3
-	rightChildOffset      = 8
-	cellPointersOffset    = 12
 )
 
 // ComputedIndexesQuery lists the indexes whose content depends on how a library evaluates an expression:
@@ -65,21 +57,17 @@ func ListOverfullIndexes(
 
 // countIndexEntries walks an intact b-tree, because SQL cannot read a partial index without its condition.
 func countIndexEntries(file io.ReaderAt, pageSize int, pageNumber uint32) (int64, error) {
-	page := make([]byte, pageSize)
-	if _, err := file.ReadAt(page, int64(pageNumber-1)*int64(pageSize)); err != nil {
+	data := make([]byte, pageSize)
+	if _, err := file.ReadAt(data, int64(pageNumber-1)*int64(pageSize)); err != nil {
 		return 0, err
 	}
-	cellCount := int(binary.BigEndian.Uint16(page[cellCountOffset:]))
-	entryCount := int64(cellCount)
-	if page[0] != interiorIndexPageType {
-		return entryCount, nil
+	page, err := btree.ParsePage(pageNumber, data)
+	if err != nil {
+		return 0, err
 	}
-	childOffsets := []uint16{rightChildOffset}
-	for index := range cellCount {
-		childOffsets = append(childOffsets, binary.BigEndian.Uint16(page[cellPointersOffset+2*index:]))
-	}
-	for _, offset := range childOffsets {
-		childCount, err := countIndexEntries(file, pageSize, binary.BigEndian.Uint32(page[offset:]))
+	entryCount := int64(page.CountCells())
+	for _, child := range btree.ListChildren(pageNumber, data) {
+		childCount, err := countIndexEntries(file, pageSize, child)
 		if err != nil {
 			return 0, err
 		}

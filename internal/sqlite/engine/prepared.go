@@ -183,7 +183,7 @@ func (p *preparedStatement) writeRows(output RowWriter) error {
 	for ; hasRow; hasRow = p.sqlite.Step() {
 		p.returnedRowCount++
 		for index := range row {
-			row[index] = readColumn(p.sqlite, index)
+			row[index] = ReadColumn(p.sqlite, index)
 		}
 		if err := output.WriteRow(row); err != nil {
 			return err

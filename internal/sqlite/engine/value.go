@@ -77,7 +77,8 @@ type Description struct {
 	IsReadOnly     bool
 }
 
-func readColumn(statement *sqlite3.Stmt, index int) Value {
+// ReadColumn returns a value of the current row. Its Bytes are valid until the next call on statement.
+func ReadColumn(statement *sqlite3.Stmt, index int) Value {
 	switch statement.ColumnType(index) {
 	case sqlite3.INTEGER:
 		return Value{Type: Integer, Integer: statement.ColumnInt64(index)}

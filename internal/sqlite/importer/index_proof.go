@@ -4,16 +4,15 @@ import (
 	"context"
 	"encoding/binary"
 	"hash/maphash"
-	"runtime"
+	"math"
 	"slices"
 	"strconv"
-	"strings"
 	"sync/atomic"
 
 	"github.com/ncruces/go-sqlite3"
 	"golang.org/x/sync/errgroup"
 
-	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/format/btree"
 )
 
 // PRAGMA integrity_check is quick_check and a lookup of each row in each index, which takes most of its time. One pass
@@ -24,16 +23,12 @@ const (
 	proofWorkerCount = 3
 	// rowIDPosition stands for the rowid among the positions of values in a table's record.
 	rowIDPosition = -1
-
-	reservedSizeOffset = 20
-	textEncodingOffset = 56
-	utf8Encoding       = 1
 )
 
 type indexColumn struct {
 	position     int
 	isDescending bool
-	compareTexts func(a, b []byte) int
+	compareTexts btree.Collation
 }
 
 type indexProof struct {
@@ -130,7 +125,7 @@ func (t *tableProof) planIndexes(c *connection, rootPages map[string]uint32) err
 		}
 		for _, column := range columns {
 			position, isStored := positions[column[0]]
-			compareTexts := collations[strings.ToLower(column[2])]
+			compareTexts := btree.FindCollation(column[2], btree.UTF8)
 			if isPartial := index[3] == "1"; isPartial || !isStored || compareTexts == nil {
 				t.hasFailed.Store(true)
 			}
@@ -146,7 +141,7 @@ func (t *tableProof) planIndexes(c *connection, rootPages map[string]uint32) err
 
 // runIndexProofs uses only the file of c, so it may run beside a statement that reads.
 func runIndexProofs(ctx context.Context, c *connection, proofs []*tableProof) error {
-	header, err := readPrefix(c.file)
+	prefix, err := readPrefix(c.file)
 	if err != nil {
 		return err
 	}
@@ -154,19 +149,13 @@ func runIndexProofs(ctx context.Context, c *connection, proofs []*tableProof) er
 	if err != nil {
 		return err
 	}
-	pageSize, seed := chain.DecodePageSize(header), maphash.MakeSeed()
+	header, seed := btree.ParseHeader(prefix), maphash.MakeSeed()
 	var workers errgroup.Group
 	workers.SetLimit(proofWorkerCount)
 	readTree := func(table *tableProof, rootPage uint32, reader *treeReader) {
-		reader.file, reader.remainingPageCount = &readaheadFile{File: c.file}, fileSize/int64(pageSize)
-		reader.pageSize, reader.usableSize = pageSize, pageSize-int(header[reservedSizeOffset])
+		reader.file, reader.remainingPageCount = &readaheadFile{File: c.file}, fileSize/int64(header.PageSize)
+		reader.pageSize, reader.usableSize = header.PageSize, header.UsableSize
 		workers.Go(func() error {
-			defer func() {
-				if recovered := recover(); recovered != nil {
-					_ = recovered.(runtime.Error) // an offset outside its page
-					table.hasFailed.Store(true)
-				}
-			}()
 			if !table.hasFailed.Load() && reader.visitTree(ctx, rootPage, 0) != nil {
 				table.hasFailed.Store(true)
 			}
@@ -174,7 +163,7 @@ func runIndexProofs(ctx context.Context, c *connection, proofs []*tableProof) er
 		})
 	}
 	for _, table := range proofs {
-		if binary.BigEndian.Uint32(header[textEncodingOffset:]) != utf8Encoding {
+		if header.Encoding != btree.UTF8 {
 			table.hasFailed.Store(true)
 		}
 		readTree(table, table.rootPage, table.newRowReader(seed))
@@ -194,14 +183,14 @@ func (t *tableProof) newRowReader(seed maphash.Seed) *treeReader {
 		}
 	}
 	var encoded []byte
-	reader.visit = func(rowID int64, values []value, _ bool) error {
+	reader.visit = func(rowID int64, values []btree.Value, _ bool) error {
 		for _, index := range t.indexes {
 			encoded = encoded[:0]
 			for _, column := range index.columns {
 				if column.position == rowIDPosition {
-					encoded = value{kind: kindInteger, number: rowID}.appendTo(encoded)
+					encoded = appendValue(encoded, btree.Value{Kind: btree.Integer, Number: rowID})
 				} else {
-					encoded = values[column.position].appendTo(encoded)
+					encoded = appendValue(encoded, values[column.position])
 				}
 			}
 			index.rowSum += maphash.Bytes(seed, encoded)
@@ -213,19 +202,19 @@ func (t *tableProof) newRowReader(seed maphash.Seed) *treeReader {
 
 // newEntryReader returns a reader that checks the order of x, and sets its entrySum.
 func (x *indexProof) newEntryReader(seed maphash.Seed) *treeReader {
-	var previous []value
+	var previous []btree.Value
 	var encoded []byte // holds the content of previous
-	visit := func(_ int64, values []value, hasMoreValues bool) error {
+	visit := func(_ int64, values []btree.Value, hasMoreValues bool) error {
 		if hasMoreValues && !x.isTable || previous != nil && !x.isInOrder(previous, values) {
 			return errNotProved
 		}
 		previous, encoded = append(previous[:0], values...), encoded[:0]
 		for index, current := range values {
-			if current.isStoredAsReal && x.columns[index].position == rowIDPosition {
+			if current.Kind == btree.Real && x.columns[index].position == rowIDPosition {
 				return errNotProved
 			}
-			encoded = current.appendTo(encoded)
-			previous[index].content = encoded[len(encoded)-len(current.content):]
+			encoded = appendValue(encoded, current)
+			previous[index].Content = encoded[len(encoded)-len(current.Content):]
 		}
 		x.entrySum += maphash.Bytes(seed, encoded)
 		return nil
@@ -233,16 +222,25 @@ func (x *indexProof) newEntryReader(seed maphash.Seed) *treeReader {
 	return &treeReader{columnCount: len(x.columns), visit: visit}
 }
 
-func (x *indexProof) isInOrder(previous, current []value) bool {
+func (x *indexProof) isInOrder(previous, current []btree.Value) bool {
 	hasNull := false
 	for index, column := range x.columns {
 		if index == x.uniqueCount && !hasNull {
 			return false
 		}
-		if order := compareValues(previous[index], current[index], column.compareTexts); order != 0 {
+		if order := btree.CompareValues(previous[index], current[index], column.compareTexts); order != 0 {
 			return order < 0 != column.isDescending
 		}
-		hasNull = hasNull || current[index].kind == kindNull
+		hasNull = hasNull || current[index].Kind == btree.Null
 	}
 	return false
+}
+
+// appendValue encodes v so that only equal series of values have equal encodings. Equal numbers are equal values.
+func appendValue(buffer []byte, v btree.Value) []byte {
+	if number := v.GetReal(); v.Kind == btree.Real && number == math.Trunc(number) && number >= -(1<<63) && number < 1<<63 {
+		v = btree.Value{Kind: btree.Integer, Number: int64(number)}
+	}
+	buffer = binary.LittleEndian.AppendUint64(append(buffer, byte(v.Kind)), uint64(v.Number)+uint64(len(v.Content)))
+	return append(buffer, v.Content...)
 }
