@@ -6,11 +6,12 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/timestamp"
 )
 
-// addPointFlags adds --txid and --timestamp, which parsePointFlags reads.
+// addPointFlags adds --txid, --timestamp and --mark, which parsePointFlags reads.
 func addPointFlags(command *cobra.Command) { addPrefixedPointFlags(command, "", "the state", "latest") }
 
 func addPrefixedPointFlags(command *cobra.Command, prefix, usage, defaultName string) {
@@ -18,7 +19,9 @@ func addPrefixedPointFlags(command *cobra.Command, prefix, usage, defaultName st
 	command.Flags().String(prefix+"txid", "", usage+" after transaction `N` (default: the "+defaultName+")")
 	command.Flags().String(prefix+"timestamp", "",
 		usage+" at `TIME`, such as \"2026-03-01 14:03:07 +01:00\" or \"10m ago\"")
-	command.MarkFlagsMutuallyExclusive(prefix+"txid", prefix+"timestamp")
+	command.Flags().String(prefix+"mark", "", usage+" at the mark `NAME`")
+	command.MarkFlagsMutuallyExclusive(prefix+"txid", prefix+"timestamp", prefix+"mark")
+	setFlagCompletions(command, prefix+"mark")
 	setFlagCompletions(command, prefix+"txid")
 	setFlagCompletions(command, prefix+"timestamp")
 }
@@ -34,6 +37,9 @@ func parsePrefixedPointFlags(command *cobra.Command, prefix string) (chain.Point
 		return chain.Point{}, err
 	} else if txid != nil {
 		return chain.AtTxid(*txid), nil
+	}
+	if flag := command.Flag(prefix + "mark"); flag.Changed {
+		return chain.Point{Mark: flag.Value.String()}, adminapi.ValidateMarkName(flag.Value.String())
 	}
 	if flag := command.Flag(prefix + "timestamp"); flag.Changed {
 		instant, err := timestamp.Parse(flag.Value.String(), time.Now())

@@ -21,6 +21,7 @@ func newTenantCommand() *cobra.Command {
 		newTenantCreateCommand(), newTenantImportCommand(), newTenantExportCommand(), newTenantDeleteCommand(),
 		newTenantListCommand(), newTenantStatusCommand(), newTenantChainCommand(),
 		newTenantForkCommand(), newTenantForksCommand(), newTenantResetCommand(),
+		newTenantMarkCommand(), newTenantMarksCommand(), newTenantUnmarkCommand(),
 		newTenantBisectCommand(), newTenantRestoreCommand(), newTenantMoveCommand(),
 		newTenantSetCommand(), newTenantSetRetentionCommand(), newTenantSyncCommand(),
 		newTenantJobCommand("snapshot", "Start a new generation and upload its snapshot", (*client.Client).SnapshotTenant),

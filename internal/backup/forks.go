@@ -90,7 +90,7 @@ func (t *Tenant) forwardAncestorDamage(ctx context.Context, keys []string) error
 	}
 	var group errgroup.Group
 	group.SetLimit(forwardingConcurrency)
-	for _, pin := range m.Pins {
+	for _, pin := range m.ListForkPins() {
 		readsHeldBase := m.HoldsForkBase() && m.IsBeforeHistory(pin.Txid)
 		readsReplacedBase := len(m.ListAncestors(pin.Txid)) > 0 && len(m.ListAncestors(math.MaxInt64)) == 0
 		if !readsHeldBase && !readsReplacedBase {

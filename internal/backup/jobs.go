@@ -32,6 +32,7 @@ const (
 	jobCollectGarbage
 	jobSweepOrphans
 	jobReleasePins
+	jobExpireMarks
 	jobAuditHeld
 	jobScrubHeld
 	jobNotifyForks
@@ -73,6 +74,7 @@ type workers struct {
 	collector   *retention.Collector
 	sweeper     *retention.Sweeper
 	pins        *pins.Registry
+	marks       *pins.Marks
 	pinMonitor  *pins.Monitor
 	repairer    *repair.Repairer
 	reporter    *repair.Reporter
@@ -103,6 +105,7 @@ func (t *Tenant) connectStorageWorkers() {
 		Tenant: tenant, Committer: committer, GetRetention: t.expirer.GetPeriod,
 		NodeRetention: options.Retention, Notifier: t.source,
 	}
+	t.marks = &pins.Marks{Registry: t.pins}
 	t.pinMonitor = &pins.Monitor{
 		Tenant: tenant, Committer: committer, Notifier: t.source,
 		AuditPeriod: t.service.schedule.Audit, ScrubPeriod: t.service.schedule.Scrub,
@@ -170,6 +173,7 @@ func (w *workers) defineJobs() []scheduler.Job {
 		jobCollectGarbage:  define("collect garbage", database, nil, w.collector.FindCollectionTime, w.collector.CollectGarbage),
 		jobSweepOrphans:    define("sweep orphans", segment, locks.rewrite, w.sweeper.FindSweepTime, w.sweeper.SweepOrphans),
 		jobReleasePins:     define("release pins", database, nil, w.pins.FindCheckTime, w.pins.ReleasePins),
+		jobExpireMarks:     define("expire marks", database, nil, w.marks.FindExpiryTime, w.marks.ExpireMarks),
 		jobAuditHeld:       define("audit held objects", metadata, nil, w.pinMonitor.FindAuditTime, w.pinMonitor.AuditHeldObjects),
 		jobScrubHeld:       define("scrub held objects", database, nil, w.pinMonitor.FindScrubTime, w.pinMonitor.ScrubHeldObjects),
 		jobNotifyForks:     define("notify forks", metadata, nil, w.pinMonitor.FindNotificationTime, w.pinMonitor.NotifyForks),

@@ -295,7 +295,7 @@ func (s *tenantSync) keepNeededPins(ctx context.Context, next *manifest.Manifest
 	if !s.stored.hasState() {
 		return nil
 	}
-	for _, pin := range s.stored.Pins {
+	for _, pin := range s.stored.ListForkPins() {
 		if next.HasPin(pin.Fork, pin.Txid) {
 			continue
 		}

@@ -48,7 +48,7 @@ type Monitor struct {
 // FindAuditTime is the due time of AuditHeldObjects.
 func (m *Monitor) FindAuditTime(current *manifest.Manifest, lastRun chain.Time) chain.Time {
 	dueTime := scheduler.FindNextRunOrRepeat(current.Tenant, m.AuditPeriod, current.CreatedAt, m.Tenant.AdoptedAt, lastRun)
-	return scheduler.ScheduleIf(len(current.Pins) > 0, dueTime)
+	return scheduler.ScheduleIf(len(current.ListForkPins())+len(current.Held) > 0, dueTime)
 }
 
 // AuditHeldObjects checks that every held object exists. It also repeats
@@ -102,7 +102,7 @@ func (m *Monitor) CheckHeldObjects(ctx context.Context) (verify.Findings, error)
 	}
 	remaining, unknown := findings, m.omitKnownDamage(findings)
 	for key, damage := range unknown {
-		m.Tenant.NewLogger().Error("an object that forks share is damaged",
+		m.Tenant.NewLogger().Error("an object that forks or marks need is damaged",
 			"key", m.Tenant.Store.BucketKey(key), "error", damage)
 		m.Tenant.Counters.DamagedObjects.Add(1)
 	}
@@ -168,12 +168,8 @@ func (m *Monitor) MarkHeldPathDamaged(ctx context.Context) error {
 }
 
 func (m *Monitor) needsNotification(current *manifest.Manifest, pin manifest.Pin) bool {
-	_, isDamaged := current.FindLostRange(pin.Txid)
-	if current.IsBeforeHistory(pin.Txid) {
-		isDamaged = pin.IsPathDamaged || !current.HasHeldPath(pin.Txid)
-	}
 	// A permanent fork reads the same objects until it has its snapshot.
-	if canNotify := pin.IsShared || pin.IsForkCreated; !canNotify || !isDamaged {
+	if canNotify := pin.IsShared || pin.IsForkCreated; pin.IsMark() || !canNotify || !current.IsPinDamaged(pin) {
 		return false
 	}
 	_, isNotified := m.notified.Load(pin.Fork)

@@ -1,4 +1,5 @@
 // Package pins keeps the points of a tenant from which forks start, until those have an intact snapshot or expire.
+// A mark is a pin with a name and an expiry of its own.
 package pins
 
 import (
@@ -59,7 +60,7 @@ func (r *Registry) AddPin(ctx context.Context, pin manifest.Pin, onCommit func()
 		if m.HasPin(pin.Fork, pin.Txid) {
 			return errPinned
 		}
-		if m.IsBeforeHistory(pin.Txid) {
+		if !m.CanPin(pin.Txid) {
 			return newExpiredError(m, pin.Txid)
 		}
 		r.addRequestedPins(m)
@@ -86,7 +87,7 @@ func newExpiredError(m *manifest.Manifest, txid chain.Txid) error {
 // addRequestedPins lets one manifest write serve every waiting call of Pin.
 func (r *Registry) addRequestedPins(m *manifest.Manifest) {
 	for key := range r.requested.Range {
-		if pin := key.(*manifest.Pin); !m.IsBeforeHistory(pin.Txid) && !m.HasPin(pin.Fork, pin.Txid) {
+		if pin := key.(*manifest.Pin); m.CanPin(pin.Txid) && !m.HasPin(pin.Fork, pin.Txid) {
 			m.Pins = append(m.Pins, *pin)
 		}
 	}
@@ -96,6 +97,9 @@ func (r *Registry) addRequestedPins(m *manifest.Manifest) {
 func (r *Registry) FindParent(
 	ctx context.Context, m *manifest.Manifest, position chain.Position,
 ) (manifest.Parent, error) {
+	if m.IsHeldForMark(position.Txid) {
+		m = m.SelectHistoryOf(position.Txid)
+	}
 	generations, txid := m.Generations, position.Txid
 	for index := len(m.Archives) - 1; ; index-- {
 		for _, generation := range slices.Backward(generations) {

@@ -72,6 +72,9 @@ func (r *Registry) findDueTime(pin manifest.Pin, period time.Duration) chain.Tim
 func (r *Registry) FindCheckTime(m *manifest.Manifest, lastRun chain.Time) chain.Time {
 	dueTime := scheduler.Never
 	for _, pin := range m.Pins {
+		if pin.IsMark() {
+			continue
+		}
 		dueTime = min(dueTime, r.findDueTime(pin, r.GetRetention(m)))
 	}
 	return max(dueTime, lastRun.Add(scheduler.MinPeriod))
@@ -87,12 +90,12 @@ func (r *Registry) ReleasePins(ctx context.Context) error {
 	}
 	previous := r.Committer.Manifest()
 	now, period := r.Tenant.Clock.Now(), r.GetRetention(previous)
-	states := r.readForkStates(ctx, slices.DeleteFunc(slices.Clone(previous.Pins),
+	states := r.readForkStates(ctx, slices.DeleteFunc(previous.ListForkPins(),
 		func(pin manifest.Pin) bool { return r.findDueTime(pin, period) > now }))
-	err := retention.RemovePins(ctx, r.Tenant, r.Committer, func(m *manifest.Manifest) {
+	err := r.removePins(ctx, func(m *manifest.Manifest) {
 		var remaining []manifest.Pin
 		for _, pin := range m.Pins {
-			if isNeeded := r.applyState(m, &pin, states[pin.Fork]); isNeeded {
+			if pin.IsMark() || r.applyState(m, &pin, states[pin.Fork]) {
 				remaining = append(remaining, pin)
 			}
 		}
@@ -101,6 +104,13 @@ func (r *Registry) ReleasePins(ctx context.Context) error {
 	if err == nil {
 		r.lastCheck.Store(int64(now))
 	}
+	return err
+}
+
+// removePins is retention.RemovePins, and also tells the tenant's source once that may release its own pin.
+func (r *Registry) removePins(ctx context.Context, editPins func(*manifest.Manifest)) error {
+	previous := r.Committer.Manifest()
+	err := retention.RemovePins(ctx, r.Tenant, r.Committer, editPins)
 	// Otherwise each fork of a chain would add its own interval to the release of the first pin.
 	if previous.HoldsForkBase() && !r.Committer.Manifest().NeedsSourcePin() {
 		r.Notifier.RequestPinCheck(ctx, previous.Held[0].Parent.Tenant)

@@ -116,7 +116,7 @@ func (f *Forwarder) resumeForkReports(m *manifest.Manifest) {
 		return
 	}
 	var affected []manifest.LostRange
-	for _, pin := range m.Pins {
+	for _, pin := range m.ListForkPins() {
 		if len(m.ListAncestors(pin.Txid)) > 0 {
 			affected = append(affected, manifest.LostRange{Range: chain.Range{FromTxid: pin.Txid, ToTxid: pin.Txid}})
 		}
@@ -143,7 +143,7 @@ func (f *Forwarder) listUninformedForks(m *manifest.Manifest) (forks []chain.Ten
 	if f.forkDamage == nil || f.forkDamage.isVerified && !f.forkDamage.isAncestorRepairPending(m) {
 		return nil
 	}
-	for _, pin := range m.Pins {
+	for _, pin := range m.ListForkPins() {
 		containsPin := func(lost manifest.LostRange) bool { return lost.FromTxid <= pin.Txid && pin.Txid <= lost.ToTxid }
 		if (pin.IsShared || pin.IsForkCreated) && !f.forkDamage.informed[pin.Fork] &&
 			slices.ContainsFunc(f.forkDamage.affected, containsPin) {

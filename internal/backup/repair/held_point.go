@@ -36,12 +36,15 @@ func (r *Repairer) RecoverHeldPoints(
 	return nil
 }
 
-// findHeldPosition returns the position of txid. It takes that from a
+// findHeldPosition returns the position of txid. It takes that from a mark or a
 // fork that pins txid, since the segment that has the position may be the damaged object.
 func (r *Repairer) findHeldPosition(ctx context.Context, txid chain.Txid) (chain.Position, error) {
 	for _, pin := range r.Committer.Manifest().Pins {
 		if pin.Txid != txid {
 			continue
+		}
+		if pin.IsMark() {
+			return pin.Mark.Position, nil
 		}
 		fork, err := catalog.ReadManifest(ctx, r.Tenant.Store, pin.Fork)
 		var generations []manifest.Generation

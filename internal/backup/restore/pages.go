@@ -174,7 +174,7 @@ func (p *Pages) runWithPlan(ctx context.Context, path *pagePlan, use func(*pageP
 		}
 		return err
 	})
-	if failure.IsDamage(err) && !p.options.IgnoreRetention && p.reader.Manifest().IsBeforeHistory(p.position.Txid) {
+	if failure.IsDamage(err) && !p.options.IgnoreRetention && !p.reader.Manifest().CanPin(p.position.Txid) {
 		// The point has expired since it was resolved.
 		err, bypassed = checkPoint(p.reader.Manifest(), chain.AtTxid(p.position.Txid), true), nil
 	}

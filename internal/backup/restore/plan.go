@@ -59,6 +59,9 @@ func (p *planner) planPath(ctx context.Context, v *view, target chain.Txid) (*pl
 	if v.manifest.IsTombstone() && len(p.tenants) == 0 {
 		return nil, checkPoint(v.manifest, chain.AtTxid(target), true)
 	}
+	if v.manifest.IsHeldForMark(target) {
+		v = newView(v.store, v.manifest.SelectHistoryOf(target), nil)
+	}
 	return p.planGenerations(ctx, v, target)
 }
 

@@ -18,7 +18,8 @@ const maxPrefetchedLayerBytes = 2 << 20
 // that those round trips overlap the caller's own. It ignores errors, which OpenPages meets again.
 func (r *Reader) PrefetchPoint(ctx context.Context, point chain.Point, options PageOptions) {
 	ctx, current := objectstore.WithUrgentReads(ctx), r.view.Load()
-	if checkPoint(current.manifest, point, true) != nil {
+	point, err := current.manifest.ResolveMark(point)
+	if err != nil || checkPoint(current.manifest, point, true) != nil {
 		return
 	}
 	if point.Txid != nil {

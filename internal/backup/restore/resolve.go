@@ -52,6 +52,10 @@ func (v *view) resolveBeforeLoss(ctx context.Context, limit chain.Time, damageEr
 }
 
 func (v *view) resolveRetainedPoint(ctx context.Context, point chain.Point) (chain.Position, error) {
+	point, err := v.manifest.ResolveMark(point)
+	if err != nil {
+		return chain.Position{}, err
+	}
 	if position, isDecided, err := resolveAtGap(v.manifest, point); isDecided {
 		return position, err
 	}
@@ -84,6 +88,10 @@ func checkPoint(m *manifest.Manifest, point chain.Point, ignoreRetention bool) e
 	}
 	if m.IsTombstone() {
 		return failure.Errorf(failure.PointExpired, "%w at %s", ErrTenantExpired, m.ExpiredAt)
+	}
+	point, err := m.ResolveMark(point)
+	if err != nil || point.Txid != nil && m.IsHeldForMark(*point.Txid) {
+		return err
 	}
 	oldest := m.OldestBase()
 	isPinned := point.Txid != nil && slices.ContainsFunc(m.Pins, func(pin manifest.Pin) bool { return pin.Txid == *point.Txid })
@@ -123,6 +131,10 @@ func (v *view) resolveTxid(ctx context.Context, txid chain.Txid) (chain.Position
 		if txid > loaded.head.Txid {
 			return chain.Position{}, v.describeUnpublished(loaded, chain.AtTxid(txid))
 		}
+	}
+	if pin, isMarked := v.manifest.FindMarkAt(txid); isMarked {
+		v.addPositions(pin.Mark.Position)
+		return pin.Mark.Position, nil
 	}
 	if err := v.loadArchivesWhere(ctx, func(archive manifest.Archive) bool { return archive.Base.Txid < txid && txid < archive.Last.Txid }); err != nil {
 		return chain.Position{}, err

@@ -174,7 +174,7 @@ func hasSameReferences(a, b *manifest.Manifest) bool {
 	}
 	return a.Owner == b.Owner && a.Compacted == b.Compacted && a.Horizon == b.Horizon && slices.Equal(a.Lost, b.Lost) &&
 		slices.Equal(a.Archives, b.Archives) && slices.EqualFunc(a.Generations, b.Generations, isSameGeneration) &&
-		slices.EqualFunc(a.Recovered, b.Recovered, isSameGeneration)
+		slices.EqualFunc(a.Recovered, b.Recovered, isSameGeneration) && slices.EqualFunc(a.Held, b.Held, isSameGeneration)
 }
 
 // loadArchivesWhere makes the positions in the archives that satisfy isNeeded known.

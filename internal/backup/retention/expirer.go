@@ -189,7 +189,7 @@ func (e *Expirer) restoreMissingPins(ctx context.Context) error {
 	}
 	return e.Committer.Update(ctx, func(m *manifest.Manifest) error {
 		for _, pin := range missing {
-			if !m.IsBeforeHistory(pin.Txid) && !m.HasPin(pin.Fork, pin.Txid) {
+			if m.CanPin(pin.Txid) && !m.HasPin(pin.Fork, pin.Txid) {
 				pin.CreatedAt = e.Tenant.Clock.Now()
 				m.Pins = append(m.Pins, pin)
 			}
@@ -209,8 +209,12 @@ func (e *Expirer) updateMarks(ctx context.Context, m *manifest.Manifest, previou
 	return e.Chain.RecordDamage(ctx, m, nil)
 }
 
-// markExpired sets m.ExpiredAt, and holds what the pins of m need.
+// markExpired sets m.ExpiredAt, removes the marks of m, and holds what its forks need.
 func (e *Expirer) markExpired(ctx context.Context, m *manifest.Manifest, now chain.Time) error {
+	if forkPins := m.ListForkPins(); len(forkPins) < len(m.Pins) {
+		m.Pins = forkPins
+		m.ReleaseHeldObjects(now)
+	}
 	if m.ExpiredAt = now; len(m.Pins) == 0 {
 		m.Recovered = nil
 		return nil
@@ -271,11 +275,12 @@ func (e *Expirer) FindTenantExpiryTime(m *manifest.Manifest, _ chain.Time) chain
 // mayExpireTenant reports whether only its retention keeps m from becoming a tombstone.
 func (e *Expirer) mayExpireTenant(m *manifest.Manifest) bool {
 	// A tombstone holds only snapshots and segments, and only for shared forks.
-	isPinned := slices.ContainsFunc(m.Pins, func(pin manifest.Pin) bool {
+	forkPins := m.ListForkPins()
+	isPinned := slices.ContainsFunc(forkPins, func(pin manifest.Pin) bool {
 		return delaysExpiry(m, pin) || pin.Txid > m.Compacted.Txid
 	})
 	// The snapshot of a repair may be the only path to a pinned txid.
-	awaitsRepair := len(m.Pins) > 0 && m.Protection() == manifest.Repairing
+	awaitsRepair := len(forkPins) > 0 && m.Protection() == manifest.Repairing
 	return m.DeletedAt != 0 && !isPinned && !awaitsRepair && !m.IsTombstone() && e.GetPeriod(m) > 0
 }
 

@@ -7,23 +7,30 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 )
 
-// Point selects a state by Txid or Timestamp. With neither it selects the latest commit.
+// Point selects a state by Txid, Timestamp or Mark. With none it selects the latest commit.
 type Point struct {
 	Txid      *chain.Txid `json:"txid,omitempty"`
 	Timestamp *time.Time  `json:"timestamp,omitempty"`
+	Mark      string      `json:"mark,omitempty"`
 }
 
 // NewPoint returns the wire form of point.
 func NewPoint(point chain.Point) Point {
-	result := Point{Txid: point.Txid}
+	result := Point{Txid: point.Txid, Mark: point.Mark}
 	if point.Time != nil {
 		result.Timestamp = new(point.Time.AsTime())
 	}
 	return result
 }
 
-// ToChain returns p as a chain.Point. It refuses a Point that has both fields.
+// ToChain returns p as a chain.Point. It refuses a Point that has several fields.
 func (p Point) ToChain() (chain.Point, error) {
+	if p.Mark != "" {
+		if p.Txid != nil || p.Timestamp != nil {
+			return chain.Point{}, failure.Errorf(failure.InvalidRequest, "mark, txid and timestamp are mutually exclusive")
+		}
+		return chain.Point{Mark: p.Mark}, ValidateMarkName(p.Mark)
+	}
 	if p.Timestamp == nil {
 		return chain.Point{Txid: p.Txid}, nil
 	}

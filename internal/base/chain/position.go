@@ -49,10 +49,12 @@ type Position struct {
 	Checksum  Checksum `json:"checksum"`
 }
 
-// Point selects a state by Txid or by Time. With neither set it selects the latest state.
+// Point selects a state by Txid, by Time or by Mark. With none set it selects the latest state.
 type Point struct {
 	Txid *Txid `json:"txid,omitempty"`
 	Time *Time `json:"time,omitempty"`
+	// Mark is a name that the tenant's manifest resolves to a txid.
+	Mark string `json:"mark,omitempty"`
 }
 
 // AtTxid returns the Point of txid.
@@ -68,6 +70,8 @@ func (p Point) String() string {
 		return fmt.Sprintf("txid %d", *p.Txid)
 	case p.Time != nil:
 		return "timestamp " + p.Time.String()
+	case p.Mark != "":
+		return "mark " + p.Mark
 	}
 	return "the latest transaction"
 }

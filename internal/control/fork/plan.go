@@ -83,6 +83,9 @@ func (p *Plan) listAncestors() []chain.TenantID {
 // Only a full restore shows whether the point can still be read.
 func (p *Plan) IsPointLost() bool {
 	_, isLost := p.Base.Manifest.FindLostRange(p.Base.Position.Txid)
+	if mark, isMarked := p.Base.Manifest.FindMarkAt(p.Base.Position.Txid); isMarked {
+		isLost = p.Base.Manifest.IsPinDamaged(mark)
+	}
 	return isLost || p.Base.Manifest.Protection() == manifest.Unrepairable
 }
 

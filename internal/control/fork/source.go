@@ -32,7 +32,7 @@ type resolveRequest struct {
 type Base struct {
 	Position chain.Position
 	Parent   manifest.Parent
-	// Manifest lacks its PinCount pins, which may be most of it.
+	// Manifest lacks its PinCount pins, which may be most of it, except for one mark of Position.
 	Manifest *manifest.Manifest
 	PinCount int
 	Tail     stream.Tail
@@ -64,7 +64,10 @@ func (load Loader) resolveBase(ctx context.Context, request resolveRequest) (res
 	// The tail is read first: a compaction in between then leaves an overlap and not a gap.
 	response.Tail = tenant.GetTail()
 	current := *tenant.GetBackup().Manifest()
-	response.PinCount, current.Pins = len(current.Pins), nil
+	mark, isMarked := current.FindMarkAt(response.Position.Txid)
+	if response.PinCount, current.Pins = len(current.Pins), nil; isMarked {
+		current.Pins = []manifest.Pin{mark}
+	}
 	response.Manifest, response.Share = &current, tenant.GetResourceOwner()
 	return response, err
 }

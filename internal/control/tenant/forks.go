@@ -97,6 +97,9 @@ func (t *Tenant) Reset(
 	if !isFork {
 		return restored, 0, failure.Errorf(failure.InvalidRequest, "tenant %q is not a fork, so it has no source", t.name)
 	}
+	if err := t.host.checkMarksSupported(); err != nil && point.Mark != "" {
+		return restored, 0, err
+	}
 	source := ownercall.Reference{Name: origin.TenantName, ID: origin.Tenant}
 	return t.restoreFrom(ctx, t.refuseUndeletion(func(ctx context.Context) (*restore.Reader, chain.Position, error) {
 		resolved, err := t.host.forks.ResolveBase(ctx, source, point)

@@ -19,6 +19,11 @@ func (t *Tenant) OpenPastSession(ctx context.Context, point chain.Point) (*engin
 	if err := t.AdmitRequest(ctx); err != nil {
 		return nil, err
 	}
+	// The name of a deleted mark may be used for another txid.
+	point, err := t.getBackup().Manifest().ResolveMark(point)
+	if err != nil {
+		return nil, err
+	}
 	// A point that is still open may have expired. Only its resolution tells that from an uncertain timestamp.
 	if restore.CheckRetained(t.getBackup().Manifest(), point) != nil {
 		if _, err := t.resolvePoint(ctx, t.host.Store, point); err != nil {

@@ -25,6 +25,10 @@ func (t *Tenant) resolvePublishedPoint(ctx context.Context, store objectstore.St
 	if err := t.confirmServing(ctx); err != nil {
 		return chain.Position{}, err
 	}
+	point, markErr := t.getBackup().Manifest().ResolveMark(point)
+	if markErr != nil {
+		return chain.Position{}, markErr
+	}
 	if point == (chain.Point{}) {
 		point = chain.AtTxid(t.log.DurableTxid())
 	}

@@ -47,7 +47,7 @@ func (r *restoration) findSwitchPageCount() int {
 	t, current := r.tenant, r.tenant.getBackup().Manifest()
 	minBytes := t.host.Config.RewindSwitchBytes
 	if !r.options.maySwitch || minBytes == 0 || !t.host.isUpgraded() || !r.target.isOwnPoint() ||
-		current.DependsOnSource() || current.PendingName != nil || !t.getBackup().Status().Protected {
+		current.IsBeforeHistory(r.target.position.Txid) || current.DependsOnSource() || current.PendingName != nil || !t.getBackup().Status().Protected {
 		return 0
 	}
 	return max(int(minBytes/int64(current.PageSize)), int(r.target.position.PageCount/minSwitchShare), 1)
@@ -164,6 +164,9 @@ func (r *restoration) checkSwitch(current *manifest.Manifest) error {
 	target := r.target.position.Txid
 	if err := restore.CheckRetained(current, chain.AtTxid(target)); err != nil {
 		return err
+	}
+	if current.IsBeforeHistory(target) {
+		return fmt.Errorf("only a mark keeps txid %d, and a generation cannot link to held objects", target)
 	}
 	if lost, isLost := current.FindLostRange(target); isLost {
 		return lost.Err()

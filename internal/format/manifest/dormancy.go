@@ -16,7 +16,7 @@ func (m *Manifest) NeedsOwner() bool {
 		}
 	}
 	return m.Protection() != Protected || m.PendingDamage != nil ||
-		len(m.Damaged)+len(m.Pins)+len(m.Held)+len(m.Garbage) > 0
+		len(m.Damaged)+len(m.ListForkPins())+len(m.Held)+len(m.Garbage) > 0
 }
 
 // MarkDormant starts an ownership epoch without a stream. m.Compacted must be

@@ -8,9 +8,9 @@ import (
 	"bilberry.dev/bilberry/internal/format/segment"
 )
 
-// Pin keeps Txid restorable for as long as the tenant Fork depends on it.
+// Pin keeps Txid restorable for as long as the tenant Fork depends on it, or until its Mark expires.
 type Pin struct {
-	Fork      chain.TenantID `json:"fork"`
+	Fork      chain.TenantID `json:"fork,omitzero"`
 	Txid      chain.Txid     `json:"txid"`
 	CreatedAt chain.Time     `json:"created_at"`
 	// IsForkCreated is set once the fork's manifest has been seen. Its absence is damage from then on.
@@ -22,6 +22,7 @@ type Pin struct {
 	IsShared bool `json:"shared,omitempty"`
 	// IsPathDamaged is set once Manifest.Held, or the source below it, is known to be damaged. The fork is then notified.
 	IsPathDamaged bool `json:"path_damaged,omitempty"`
+	Mark          Mark `json:"mark,omitzero"`
 }
 
 // HasPin reports whether txid is pinned for fork.
@@ -39,7 +40,7 @@ func (m *Manifest) IsBeforeHistory(txid chain.Txid) bool {
 	return m.IsTombstone() || txid < m.OldestBase().Txid
 }
 
-// SelectHistoryOf returns the manifest through which a fork reads the pinned txid.
+// SelectHistoryOf returns the manifest through which a fork or a mark reads the pinned txid.
 func (m *Manifest) SelectHistoryOf(txid chain.Txid) *Manifest {
 	if len(m.Held) == 0 || !m.IsBeforeHistory(txid) {
 		return m

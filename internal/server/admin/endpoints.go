@@ -8,7 +8,7 @@ import (
 // ListEndpoints returns the admin routes. Each has its entry in openapi.yaml.
 func (h *Handler) ListEndpoints() []gateway.Endpoint {
 	const tenant, owner = "/v1/tenants/{name}", adminapi.AccessOwner
-	point, expectedID := []string{"txid", "timestamp", "expected_id"}, []string{"expected_id"}
+	point, expectedID := []string{"txid", "timestamp", "mark", "expected_id"}, []string{"expected_id"}
 	onOwner, repeatable := h.routeToOwner, h.operations.MakeRepeatable
 	return []gateway.Endpoint{
 		{Pattern: "PUT " + tenant, Name: "create", Query: []string{"dry_run", "allow"}, Body: gateway.JSONOrDatabaseBody,
@@ -35,6 +35,12 @@ func (h *Handler) ListEndpoints() []gateway.Endpoint {
 			AllowsDeleted: true, Serve: onOwner(serveForkList)},
 		repeatable(gateway.Endpoint{Pattern: "POST " + tenant + "/reset", Name: "reset", Access: owner, ForkRule: gateway.CreatorOnly,
 			Body: gateway.JSONBody, Serve: onOwner(h.serveReset)}),
+		{Pattern: "POST " + tenant + "/marks", Name: "create_mark", Access: owner, Query: expectedID, Body: gateway.JSONBody,
+			AllowsDeleted: true, Serve: onOwner(h.serveCreateMark)},
+		{Pattern: "GET " + tenant + "/marks", Name: "list_marks", Access: owner, Query: expectedID, AllowsDeleted: true,
+			AllowsID: true, Serve: onOwner(serveMarkList)},
+		{Pattern: "DELETE " + tenant + "/marks/{mark}", Name: "delete_mark", Access: owner, Query: []string{"expected_id", "dry_run"},
+			AllowsDeleted: true, Serve: onOwner(h.serveDeleteMark)},
 		{Pattern: "POST " + tenant + "/snapshot", Name: "snapshot", Serve: onOwner(h.newJobHandler(Tenant.Snapshot))},
 		{Pattern: "POST " + tenant + "/compact", Name: "compact", Serve: onOwner(h.newJobHandler(Tenant.Compact))},
 		{Pattern: "POST " + tenant + "/verify", Name: "verify", Query: expectedID, Body: gateway.ManifestBody, AllowsDeleted: true,

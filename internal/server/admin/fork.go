@@ -36,16 +36,16 @@ func serveForkList(c *gateway.Call, source Tenant) error {
 	return c.WriteResult(source.ListForks(c.GetContext(), c.Identity.TokenID, c.Query.Get("cursor"), limit))
 }
 
-// maxForkLifetime keeps an expiry within the range of chain.Time.
-const maxForkLifetime = 3650 * 24 * time.Hour
+// maxLifetime keeps an expiry within the range of chain.Time.
+const maxLifetime = 3650 * 24 * time.Hour
 
-// parseForkLifetime returns zero for an empty expiresIn.
-func parseForkLifetime(expiresIn string) (time.Duration, error) {
+// parseLifetime returns zero for an empty expiresIn.
+func parseLifetime(expiresIn string) (time.Duration, error) {
 	if expiresIn == "" {
 		return 0, nil
 	}
 	lifetime, err := timestamp.ParseDuration(expiresIn)
-	if err == nil && (lifetime < time.Second || lifetime > maxForkLifetime) {
+	if err == nil && (lifetime < time.Second || lifetime > maxLifetime) {
 		err = errors.New("expected a duration from 1s to 3650d, such as 2h or 7d")
 	}
 	if err != nil {
@@ -63,7 +63,15 @@ func (h *Handler) buildForkRequest(c *gateway.Call, source Tenant, body adminapi
 	if err = errors.Join(err, catalog.ValidateName(body.Name)); err != nil {
 		return request, err
 	}
-	request.Lifetime, err = parseForkLifetime(body.ExpiresIn)
+	if request.Point.Mark != "" {
+		// A node of an earlier release would ignore the mark, and fork the latest state.
+		position, err := source.ResolvePoint(c.GetContext(), request.Point)
+		if err != nil {
+			return request, err
+		}
+		request.Point = chain.AtTxid(position.Txid)
+	}
+	request.Lifetime, err = parseLifetime(body.ExpiresIn)
 	if err != nil {
 		return request, err
 	}

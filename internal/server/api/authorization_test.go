@@ -54,7 +54,10 @@ func TestEachAccessLevelReachesExactlyItsRoutes(t *testing.T) {
 	for access, expected := range map[adminapi.Access][]string{
 		adminapi.AccessReadOnly:  sqlRoutes,
 		adminapi.AccessReadWrite: sqlRoutes,
-		adminapi.AccessOwner:     append([]string{"get_status", "resolve_point", "fork", "list_forks", "restore", "get_operation"}, sqlRoutes...),
+		adminapi.AccessOwner: append([]string{
+			"get_status", "resolve_point", "fork", "list_forks", "restore", "get_operation",
+			"create_mark", "list_marks", "delete_mark",
+		}, sqlRoutes...),
 	} {
 		cluster := apitest.StartCluster(t, 2)
 		cluster.Nodes[1].CreateTenant("shop")

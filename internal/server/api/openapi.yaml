@@ -92,6 +92,7 @@ paths:
         - *name_or_id
         - {$ref: "#/components/parameters/txid"}
         - {$ref: "#/components/parameters/timestamp"}
+        - {name: mark, in: query, description: The name of a mark., schema: {type: string}}
         - &expected_id {name: expected_id, in: query, description: The call fails with conflict if the named tenant has another id., schema: {type: string}}
       responses: *database
   /v1/tenants/{name}/point:
@@ -165,6 +166,35 @@ paths:
       responses:
         "200": {description: Restored., content: {application/json: {schema: {$ref: "#/components/schemas/RestoreResult"}}}}
         "202": *operation
+        default: *error
+  /v1/tenants/{name}/marks:
+    parameters: *tenant
+    post:
+      operationId: create_mark
+      summary: Name a point, and keep it restorable beyond retention. A repetition for the same txid only postpones the expiry. An owner token suffices.
+      parameters: [*expected_id]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/MarkRequest"}}}}
+      responses:
+        "200": {description: Marked., content: {application/json: {schema: {$ref: "#/components/schemas/Mark"}}}}
+        default: *error
+    get:
+      operationId: list_marks
+      summary: List the marks by txid. A tenant has at most 100. An owner token suffices.
+      parameters: [*name_or_id, *expected_id]
+      responses:
+        "200": {description: Every mark., content: {application/json: {schema: {$ref: "#/components/schemas/MarkList"}}}}
+        default: *error
+  /v1/tenants/{name}/marks/{mark}:
+    parameters: *tenant
+    delete:
+      operationId: delete_mark
+      summary: Delete a mark. An owner token suffices, unless an administrator made the mark.
+      parameters:
+        - {name: mark, in: path, required: true, schema: {type: string}}
+        - *expected_id
+        - {name: dry_run, in: query, description: Only return the mark., schema: {type: boolean}}
+      responses:
+        "200": {description: The deleted mark., content: {application/json: {schema: {$ref: "#/components/schemas/Mark"}}}}
         default: *error
   /v1/tenants/{name}/verify:
     parameters: *tenant
@@ -379,8 +409,8 @@ components:
         to_txid: {type: integer, description: The last txid that an uncertain timestamp may select.}
     Point:
       type: object
-      description: At most one field. With neither, the latest acknowledged commit.
-      properties: {txid: *integer, timestamp: *time}
+      description: At most one field. With none, the latest acknowledged commit.
+      properties: {txid: *integer, timestamp: *time, mark: {type: string}}
     Receipt:
       type: object
       required: [txid, timestamp, checksum]
@@ -522,6 +552,24 @@ components:
       allOf:
         - *tenant_status
         - {type: object, required: [undo_txid, receipt], properties: {undo_txid: *integer, receipt: *receipt}}
+    MarkRequest:
+      allOf:
+        - {$ref: "#/components/schemas/Point"}
+        - type: object
+          required: [name]
+          properties:
+            name: *name
+            expires_in: {type: string, description: The time until its deletion such as 90d. Without it the mark never expires.}
+    Mark:
+      type: object
+      required: [name, receipt, created_at, restorable]
+      properties:
+        name: *name
+        receipt: *receipt
+        created_at: *time
+        expires_at: *time
+        restorable: {type: boolean, description: False if an object that the point needs is known to be damaged.}
+    MarkList: {type: object, required: [marks], properties: {marks: {type: array, items: {$ref: "#/components/schemas/Mark"}}}}
     DamagedObject:
       type: object
       properties: {key: *string, code: *string, message: *string}

@@ -3,6 +3,7 @@ package client
 import (
 	"fmt"
 
+	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 )
 
@@ -13,6 +14,8 @@ func FormatDatabaseName(tenant string, point chain.Point) string {
 		return fmt.Sprintf("%s@%d", tenant, *point.Txid)
 	case point.Time != nil:
 		return fmt.Sprintf("%s@%s", tenant, *point.Time)
+	case point.Mark != "":
+		return tenant + "@" + adminapi.MarkPrefix + point.Mark
 	}
 	return tenant
 }

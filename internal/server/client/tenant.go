@@ -18,6 +18,8 @@ func encodePointQuery(point chain.Point) string {
 		return "?txid=" + strconv.FormatUint(uint64(*point.Txid), 10)
 	case point.Time != nil:
 		return "?timestamp=" + url.QueryEscape(point.Time.String())
+	case point.Mark != "":
+		return "?mark=" + url.QueryEscape(point.Mark)
 	}
 	return ""
 }

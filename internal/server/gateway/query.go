@@ -97,7 +97,7 @@ func (c *Call) GetLimitParameterUpTo(maxLimit int) (int, error) {
 	return limit, nil
 }
 
-// GetPointParameter returns the point that txid or timestamp selects, or the latest one.
+// GetPointParameter returns the point that txid, timestamp or mark selects, or the latest one.
 func (c *Call) GetPointParameter() (chain.Point, error) {
 	var point adminapi.Point
 	if c.Query.Has("txid") {
@@ -113,6 +113,9 @@ func (c *Call) GetPointParameter() (chain.Point, error) {
 			return chain.Point{}, c.NewParameterError("timestamp", ExpectedTime+", with a plus sign encoded as %2B")
 		}
 		point.Timestamp = &timestamp
+	}
+	if point.Mark = c.Query.Get("mark"); point.Mark == "" && c.Query.Has("mark") {
+		return chain.Point{}, c.NewParameterError("mark", "the name of a mark")
 	}
 	return point.ToChain()
 }

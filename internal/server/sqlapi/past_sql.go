@@ -41,11 +41,14 @@ func parsePathPoint(text string) (chain.Point, error) {
 	if txid, err := strconv.ParseUint(text, 10, 64); err == nil {
 		return chain.AtTxid(chain.Txid(txid)), nil
 	}
+	if name, isMark := strings.CutPrefix(text, adminapi.MarkPrefix); isMark {
+		return chain.Point{Mark: name}, adminapi.ValidateMarkName(name)
+	}
 	// RFC 3339 also allows lower case, and a space before the time.
 	instant, err := time.Parse(time.RFC3339Nano, strings.Replace(strings.ToUpper(text), " ", "T", 1))
 	if err != nil {
 		return chain.Point{}, failure.Errorf(failure.InvalidRequest,
-			"the point after @ is %.100q, expected a txid or %s", text, gateway.ExpectedTime)
+			"the point after @ is %.100q, expected mark:NAME, a txid or %s", text, gateway.ExpectedTime)
 	}
 	return adminapi.Point{Timestamp: &instant}.ToChain()
 }

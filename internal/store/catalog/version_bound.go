@@ -126,12 +126,16 @@ func needsLoadBound(previous, next *manifest.Manifest) bool {
 	if !previous.IsWitnessed {
 		return true
 	}
-	txids := make(map[chain.TenantID]chain.Txid, len(previous.Pins))
+	type holder struct {
+		fork chain.TenantID
+		mark manifest.Mark
+	}
+	txids := make(map[holder]chain.Txid, len(previous.Pins))
 	for _, pin := range previous.Pins {
-		txids[pin.Fork] = pin.Txid
+		txids[holder{pin.Fork, pin.Mark}] = pin.Txid
 	}
 	return slices.ContainsFunc(next.Pins, func(pin manifest.Pin) bool {
-		txid, found := txids[pin.Fork]
+		txid, found := txids[holder{pin.Fork, pin.Mark}]
 		return !found || txid != pin.Txid
 	})
 }

@@ -64,9 +64,9 @@ func BuildSampleRequest(route gateway.Endpoint, tenant, operationID string) (tar
 		"pipeline_v2": SelectPipeline, "pipeline_v3": SelectPipeline, "cursor_v3": `{"batch":{"steps":[]}}`,
 		"fork": `{"name":"sample-fork"}`, "move": `{"node":"node-1"}`, "create_token": `{"access":"owner"}`,
 		"revoke_tokens": `{"all":true}`, "update_settings": `{"retention":"1h"}`, "accept_loss": `{"confirm":"node-1"}`,
-		"remove_node": `{"confirm":"node-1"}`,
+		"remove_node": `{"confirm":"node-1"}`, "create_mark": `{"name":"sample"}`,
 	}
-	return strings.NewReplacer("{name}", tenant, "{node}", "node-1", "{id}", operationID).Replace(route.Pattern), bodies[route.Name]
+	return strings.NewReplacer("{name}", tenant, "{mark}", "sample", "{node}", "node-1", "{id}", operationID).Replace(route.Pattern), bodies[route.Name]
 }
 
 func RequireCode(t testing.TB, expected failure.Code, err error) {
