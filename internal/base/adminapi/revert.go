@@ -2,6 +2,7 @@ package adminapi
 
 import (
 	"encoding/json"
+	"strings"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
@@ -123,7 +124,20 @@ type RestoreTableRequest struct {
 	NewName string `json:"new_name,omitempty"`
 	// Replace allows the restore to drop an existing table of that name.
 	Replace bool `json:"replace,omitempty"`
-	DryRun  bool `json:"dry_run,omitempty"`
+	// AllowOrphans allows the restore to leave rows whose foreign keys have no parent.
+	AllowOrphans bool `json:"allow_orphans,omitempty"`
+	DryRun       bool `json:"dry_run,omitempty"`
+}
+
+// Validate checks the fields other than Point.
+func (r RestoreTableRequest) Validate() error {
+	switch {
+	case r.Table == "":
+		return failure.Errorf(failure.InvalidRequest, "table is missing, expected the name that the table had at the point")
+	case strings.ContainsRune(r.NewName, 0) || strings.HasPrefix(strings.ToLower(r.NewName), "sqlite_"):
+		return failure.Errorf(failure.InvalidRequest, "new_name is %.100q, expected a name without a NUL character or the prefix sqlite_", r.NewName)
+	}
+	return nil
 }
 
 // RestoreTableReport says what a table restore has done, or would do.
@@ -135,6 +149,10 @@ type RestoreTableReport struct {
 	ReplacedRowCount *int64   `json:"replaced_row_count,omitempty"`
 	Indexes          []string `json:"indexes"`
 	Triggers         []string `json:"triggers"`
+	// SearchIndexes has the virtual tables that were restored or rebuilt to match the table.
+	SearchIndexes []string `json:"search_indexes"`
+	// OrphanCount is the number of rows that RestoreTableRequest.AllowOrphans has allowed.
+	OrphanCount int64 `json:"orphan_count,omitempty"`
 }
 
 // RestoreTableResult is the response to a RestoreTableRequest.

@@ -2,6 +2,7 @@
 package failure
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"strings"
@@ -55,7 +56,10 @@ type Error struct {
 	// a commit that is not backed up yet, in which case no client receives the error as it is.
 	FromTxid *chain.Txid `json:"from_txid,omitempty"`
 	ToTxid   *chain.Txid `json:"to_txid,omitempty"`
-	cause    error
+	// ConflictCount and Conflicts are those of an adminapi.RevertReport, if its rows are the cause of a Conflict.
+	ConflictCount int64           `json:"conflict_count,omitempty"`
+	Conflicts     json.RawMessage `json:"conflicts,omitempty"`
+	cause         error
 }
 
 // Errorf returns an Error with code. The format may wrap a cause with %w.
@@ -120,6 +124,7 @@ func From(err error) *Error {
 	if coded, ok := errors.AsType[*Error](err); ok {
 		result.Code, result.Key = coded.Code, coded.Key
 		result.FromTxid, result.ToTxid = coded.FromTxid, coded.ToTxid
+		result.ConflictCount, result.Conflicts = coded.ConflictCount, coded.Conflicts
 	}
 	return result
 }
