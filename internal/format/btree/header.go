@@ -2,6 +2,7 @@ package btree
 
 import (
 	"encoding/binary"
+	"unicode/utf16"
 	"unicode/utf8"
 
 	"bilberry.dev/bilberry/internal/base/chain"
@@ -94,6 +95,29 @@ func (e Encoding) ConvertToUTF8(text []byte) []byte {
 		default:
 			converted = append(converted, 0xe0|byte(unit>>12), 0x80|byte(unit>>6)&0x3f, 0x80|byte(unit)&0x3f)
 		}
+	}
+	return converted
+}
+
+// ConvertFromUTF8 is the inverse of ConvertToUTF8.
+func (e Encoding) ConvertFromUTF8(text []byte) (converted []byte) {
+	if e == UTF8 {
+		return text
+	}
+	var order binary.AppendByteOrder = binary.LittleEndian
+	if e == UTF16BigEndian {
+		order = binary.BigEndian
+	}
+	for len(text) > 0 {
+		character, size := utf8.DecodeRune(text)
+		units := utf16.AppendRune(nil, character)
+		if isSurrogate := size == 1 && len(text) >= 3 && text[0] == 0xed; isSurrogate {
+			units, size = []uint16{0xd000 | uint16(text[1]&0x3f)<<6 | uint16(text[2]&0x3f)}, 3
+		}
+		for _, unit := range units {
+			converted = order.AppendUint16(converted, unit)
+		}
+		text = text[size:]
 	}
 	return converted
 }

@@ -5,6 +5,7 @@
 package rowdiff
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -29,6 +30,8 @@ type Options struct {
 	ChangedPages iter.Seq[uint32]
 	// ComputesVirtualColumns evaluates the virtual generated columns of changed rows. Otherwise they are NULL.
 	ComputesVirtualColumns bool
+	// Schemas may be nil.
+	Schemas *SchemaCache
 	// Engine configures the SQL connections that read the schemas. Its Owner also applies to Memory.
 	Engine engine.Options
 	// Memory, if not nil, provides the buffers of pages and rows.
@@ -82,13 +85,14 @@ func Open(ctx context.Context, from, to chain.PageSource, options Options) (_ *D
 			err = errors.Join(explainError(err), d.Close())
 		}
 	}()
-	var candidates *pageSet
+	schemas := cmp.Or(options.Schemas, &SchemaCache{})
 	loads, loadContext := errgroup.WithContext(ctx)
 	for side, source := range [sideCount]chain.PageSource{from, to} {
 		d.states[side] = newState(source, options)
-		loads.Go(func() error { return d.states[side].loadSchema(loadContext) })
+		loads.Go(func() error { return d.states[side].loadSchema(loadContext, schemas) })
 	}
-	if candidates = d.collectCandidates(); candidates != nil {
+	candidates := d.collectCandidates()
+	if candidates != nil {
 		loads.Go(func() error { return d.prefetchCandidates(loadContext, candidates) })
 	}
 	if err := loads.Wait(); err != nil {

@@ -7,7 +7,8 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 )
 
-// TablePair is one table in both states. A table whose key is defined differently is two pairs: one dropped, one created.
+// TablePair is one table in both states. A table whose key or virtual table is defined
+// differently is two pairs: one dropped, and one created.
 type TablePair struct {
 	// Name is that of After, or else of Before.
 	Name string
@@ -99,7 +100,8 @@ func pairTables(from, to *state) (pairs []*TablePair) {
 			before = candidate
 		}
 		pair := &TablePair{Name: after.Name, After: after}
-		if before != nil && isComparable {
+		if before != nil && isComparable && foldName(before.VirtualTable) == foldName(after.VirtualTable) &&
+			(after.VirtualTable == "" || from.findDefinition(before.VirtualTable) == to.findDefinition(after.VirtualTable)) {
 			if matched := matchColumns(before, after); matched.hasSameKey() {
 				pair, isPaired[before] = matched, true
 				pair.hasSameLayout = pair.hasSameLayout && from.header.UsableSize == to.header.UsableSize
@@ -178,7 +180,6 @@ func (p *TablePair) hasSameKey() bool {
 }
 
 func (d *Diff) compareObjects() (changes []SchemaChange) {
-	type identity struct{ objectType, name string }
 	oldNames, isShadow := map[string]string{}, map[string]bool{}
 	for _, pair := range d.tables {
 		isShadow[pair.Name] = pair.GetLatest().VirtualTable != ""
@@ -189,17 +190,17 @@ func (d *Diff) compareObjects() (changes []SchemaChange) {
 	isListed := func(object Object) bool {
 		return object.SQL != "" && (object.Type != "table" || !isShadow[object.Name])
 	}
-	remaining := map[identity]Object{}
+	remaining := map[objectName]Object{}
 	for _, object := range d.states[fromSide].objects {
-		remaining[identity{object.Type, foldName(object.Name)}] = object
+		remaining[object.getName()] = object
 	}
 	for _, after := range d.states[toSide].objects {
 		formerName := after.Name
 		if after.Type == "table" {
 			formerName = cmp.Or(oldNames[after.Name], after.Name)
 		}
-		before, existed := remaining[identity{after.Type, foldName(formerName)}]
-		delete(remaining, identity{after.Type, foldName(formerName)})
+		before, existed := remaining[objectName{after.Type, foldName(formerName)}]
+		delete(remaining, objectName{after.Type, foldName(formerName)})
 		change := SchemaChange{Type: after.Type, Name: after.Name, Table: after.Table, Operation: Create, Before: before.SQL, After: after.SQL}
 		if existed {
 			change.Operation = Alter
@@ -213,7 +214,7 @@ func (d *Diff) compareObjects() (changes []SchemaChange) {
 	}
 	var drops []SchemaChange
 	for _, before := range d.states[fromSide].objects {
-		if _, isDropped := remaining[identity{before.Type, foldName(before.Name)}]; isDropped && isListed(before) {
+		if _, isDropped := remaining[before.getName()]; isDropped && isListed(before) {
 			drops = append(drops, SchemaChange{Type: before.Type, Name: before.Name, Table: before.Table, Operation: Drop, Before: before.SQL})
 		}
 	}

@@ -23,6 +23,11 @@ type Object struct {
 // IsVirtualTable reports whether o is a table without a b-tree of its own.
 func (o Object) IsVirtualTable() bool { return o.Type == "table" && o.rootPage == 0 }
 
+// objectName has a folded name.
+type objectName struct{ objectType, name string }
+
+func (o Object) getName() objectName { return objectName{o.Type, foldName(o.Name)} }
+
 // Table describes a table that has a b-tree.
 type Table struct {
 	Name, SQL string
@@ -86,7 +91,7 @@ func foldName(name string) string {
 	return string(folded)
 }
 
-func (s *state) loadSchema(ctx context.Context) error {
+func (s *state) loadSchema(ctx context.Context, cache *SchemaCache) error {
 	if s.pageCount == 0 {
 		return nil
 	}
@@ -95,13 +100,25 @@ func (s *state) loadSchema(ctx context.Context) error {
 		return err
 	}
 	s.header = btree.ParseHeader(firstPage)
-	defaults := defaultEvaluator{encoding: s.header.Encoding}
-	defer defaults.close()
-	err = s.withSession(ctx, func(query queryFunc) error { return s.readTables(query, &defaults) })
+	err = cache.load(ctx, s, firstPage, func() error {
+		defaults := defaultEvaluator{encoding: s.header.Encoding}
+		defer defaults.close()
+		return s.withSession(ctx, func(query queryFunc) error { return s.readTables(query, &defaults) })
+	})
 	if err != nil {
 		return fmt.Errorf("read the schema at txid %d: %w", s.source.Position().Txid, err)
 	}
 	return nil
+}
+
+// findDefinition returns the SQL of the table with name, or "".
+func (s *state) findDefinition(name string) string {
+	for _, object := range s.objects {
+		if object.getName() == (objectName{"table", foldName(name)}) {
+			return object.SQL
+		}
+	}
+	return ""
 }
 
 func (s *state) readTables(query queryFunc, defaults *defaultEvaluator) error {

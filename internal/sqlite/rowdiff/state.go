@@ -51,6 +51,13 @@ func (s *state) close() error {
 	return s.database.Close()
 }
 
+func (s *state) getPosition() chain.Position {
+	if s.source == nil {
+		return chain.Position{}
+	}
+	return s.source.Position()
+}
+
 func (s *state) hasPage(number uint32) bool { return number > 0 && number <= s.pageCount }
 
 // readRun returns count whole pages.
@@ -181,4 +188,12 @@ func (s *state) withSession(ctx context.Context, use func(queryFunc) error) erro
 		_, err := session.Execute(ctx, &engine.Statement{SQL: sql, Arguments: arguments}, &rows)
 		return rows, err
 	})
+}
+
+func (s *state) queryRows(ctx context.Context, sql string) (rows [][]engine.Value, err error) {
+	err = s.withSession(ctx, func(query queryFunc) (err error) {
+		rows, err = query(sql)
+		return err
+	})
+	return rows, err
 }
