@@ -51,6 +51,7 @@ func (t *Tenant) newEngineOptions() engine.Options {
 		HeapBudget:                 t.host.heapBudget,
 		RefusesDoubleQuotedStrings: func() bool { return !t.getBackup().Manifest().AllowsDoubleQuotedStrings() },
 		AllowsNewFunctions:         t.host.isUpgraded,
+		WritesSummaries:            t.host.isUpgraded,
 		AdmitLargeCommit: func(sizeBytes int64) (func(), error) {
 			return t.host.writes.AdmitLargeCommit(t.log, sizeBytes)
 		},

@@ -4,11 +4,7 @@
 // No restore reads any of it, so bytes that do not decode stand for a commit of which nothing is known.
 package commitlog
 
-import (
-	"strings"
-
-	"bilberry.dev/bilberry/internal/base/chain"
-)
+import "bilberry.dev/bilberry/internal/base/chain"
 
 // MaxChangesSize bounds the encoding of Changes in bytes, so that a record fits a frame of the node log.
 const MaxChangesSize = 64 << 10
@@ -89,21 +85,11 @@ func DecodeChanges(encoded string) (changes Changes, isKnown bool) {
 	return changes, true
 }
 
-// foldName returns the form in which SQLite compares names: only ASCII letters have a case.
-func foldName(name string) string {
-	return strings.Map(func(character rune) rune {
-		if character >= 'A' && character <= 'Z' {
-			return character + 'a' - 'A'
-		}
-		return character
-	}, name)
-}
-
 // countRows returns the row total of each folded table name, and that of all tables.
 func (c Changes) countRows() (byName map[string]uint64, total uint64) {
 	byName = make(map[string]uint64, len(c.Tables))
 	for _, table := range c.Tables {
-		byName[foldName(table.Name)] += table.GetTotal()
+		byName[chain.FoldName(table.Name)] += table.GetTotal()
 		total += table.GetTotal()
 	}
 	return byName, total

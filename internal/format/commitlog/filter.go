@@ -1,5 +1,7 @@
 package commitlog
 
+import "bilberry.dev/bilberry/internal/base/chain"
+
 // Filter selects commits. Its conditions must all hold, and one that a commit's
 // summary cannot decide does. The zero value selects every commit.
 type Filter struct {
@@ -26,7 +28,7 @@ func (f Filter) Matches(encoded string) bool {
 	if f.Table == "" {
 		return total >= f.MinRows
 	}
-	rowCount, isChanged := byName[foldName(f.Table)]
+	rowCount, isChanged := byName[chain.FoldName(f.Table)]
 	return isChanged && rowCount >= f.MinRows
 }
 
@@ -46,5 +48,5 @@ func (f Filter) MayMatch(bounds Bounds) bool {
 	if f.Table == "" {
 		return maxima.rowLimit > f.MinRows
 	}
-	return max(maxima.tableRowLimits[hashName(foldName(f.Table))], maxima.otherTableRowLimit) > f.MinRows
+	return max(maxima.tableRowLimits[hashName(chain.FoldName(f.Table))], maxima.otherTableRowLimit) > f.MinRows
 }

@@ -105,6 +105,9 @@ func (f *mainFile) CommitPhaseTwo() error {
 		return f.files.recordError(err)
 	}
 	defer release()
+	if f.takeChanges != nil {
+		f.transaction.SetChanges(f.takeChanges())
+	}
 	// A rebuild resets the counter by which FTS5 detects another connection's change of an option.
 	txid, err := f.database.commits.trackCommit(f.txid, f.hasChangedSearchOption, func() (chain.Txid, error) {
 		position, _, err := f.transaction.Commit(f.getContext())

@@ -46,6 +46,7 @@ type connection struct {
 	hasExtensions              bool
 	refusesDoubleQuotedStrings bool
 	math                       mathState
+	rows                       rowCounter
 
 	hasOutdatedStatements   bool  // the schema has changed since statements was filled
 	mayDeferForeignKeys     bool  // defer_foreign_keys may be on, or was in the current transaction
@@ -122,6 +123,7 @@ func (c *connection) configure() error {
 		c.sqlite.Exec("PRAGMA synchronous=OFF"),
 		c.locateCounters(),
 		c.registerFunctions(),
+		c.configureRowCounts(),
 		c.sqlite.SetAuthorizer(c.authorize),
 	)
 }

@@ -81,6 +81,8 @@ type Options struct {
 	RefusesDoubleQuotedStrings func() bool
 	// AllowsNewFunctions, if not nil, is false while the next owner may lack RoundedMath and the extension functions.
 	AllowsNewFunctions func() bool
+	// WritesSummaries, if not nil, reports whether a commit may have a chain.Summary.
+	WritesSummaries func() bool
 	// Disk, if not nil, provides the space of temporary files, in the share of Owner.
 	Disk  *resource.Pool
 	Owner resource.Owner

@@ -286,7 +286,7 @@ func (e *execution) run() error {
 	s.database.statementCount.Add(1)
 	previousTotalChanges := s.counters.totalChanges
 	s.counters.beginStatement(c)
-	err := c.run(e.output)
+	err := e.runCounted()
 	if e.hasImplicitTransaction {
 		err = e.commitImplicitTransaction(err)
 	}

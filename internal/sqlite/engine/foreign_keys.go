@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"github.com/ncruces/go-sqlite3"
+
+	"bilberry.dev/bilberry/internal/base/chain"
 )
 
 // A migration rebuilds a table by copying and dropping it. It relies on foreign keys being off: by the default
@@ -219,12 +221,4 @@ func (t *tableChanges) add(table string, change tableChange) {
 
 func (t *tableChanges) get(table string) tableChange { return t.byName[foldName(table)] | t.ofAnyTable }
 
-// foldName returns the form in which SQLite compares names: only ASCII letters have a case.
-func foldName(name string) string {
-	return strings.Map(func(character rune) rune {
-		if character >= 'A' && character <= 'Z' {
-			return character + 'a' - 'A'
-		}
-		return character
-	}, name)
-}
+func foldName(name string) string { return chain.FoldName(name) }

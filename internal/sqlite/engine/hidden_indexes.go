@@ -31,9 +31,13 @@ func (h sqliteHeap) readPointer(address uint32) uint32 {
 	return binary.LittleEndian.Uint32(h[address:])
 }
 
+func (h sqliteHeap) readText(address uint32) string {
+	text, _, _ := bytes.Cut(h[address:], []byte{0})
+	return string(text)
+}
+
 func (h sqliteHeap) readName(object uint32) string {
-	name, _, _ := bytes.Cut(h[h.readPointer(object+nameField):], []byte{0})
-	return string(name)
+	return h.readText(h.readPointer(object + nameField))
 }
 
 // unlinkIndexes removes the indexes with names from table, and returns their number.

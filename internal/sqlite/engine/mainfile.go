@@ -29,6 +29,8 @@ type mainFile struct {
 	ignoreInterruption func()
 	// getContext returns the context that ends a read of an absent page.
 	getContext func() context.Context
+	// takeChanges, if not nil, describes the transaction that is committing.
+	takeChanges func() string
 
 	level       vfs.LockLevel
 	isClosed    bool

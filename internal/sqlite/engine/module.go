@@ -11,6 +11,9 @@ import (
 type sqliteModule interface {
 	Slice() *[]byte
 	X__stack_pointer() *int32
+	X__indirect_function_table() *[]any
+	Xsqlite3_value_type(value int32) int32
+	Xsqlite3_value_text(value int32) int32
 	Xsqlite3_malloc(byteCount int32) int32
 	Xsqlite3_errcode(handle int32) int32
 	Xsqlite3_errmsg(handle int32) int32

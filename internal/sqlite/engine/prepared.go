@@ -35,10 +35,12 @@ type preparedStatement struct {
 	usesMathTable              bool // one of mathState.tables
 	assignment                 pragmaAssignment
 	writtenTables              map[string]struct{} // of the main database, by triggers too
+	countedActions
 
 	returnedRowCount int64 // of the latest run
 	// hasUndefinedEffect means that the latest run failed, and that SQLite has not undone exactly that run.
 	hasUndefinedEffect bool
+	isRolledBack       bool // SQLite has undone the latest run that failed, and no more
 
 	columns        []Column
 	reprepareCount int // SQLite's count when columns was read
@@ -67,6 +69,7 @@ func (c *connection) prepare(sql string, keyword keyword, isValidated bool) (tai
 		isValidated:    isValidated,
 	}
 	c.current = statement
+	c.setRowHook(false)
 	if statement.sqlite, tail, err = c.compile(sql); err != nil {
 		return "", explainCompileError(sql, err)
 	}
@@ -219,6 +222,7 @@ func (c *connection) run(output RowWriter) error {
 	}
 	// A write keeps its changes if it stopped between its RETURNING rows, or if only its output failed.
 	c.isAborting = statement.isWrite() && (statement.sqlite.Busy() || statement.sqlite.Err() == nil)
+	statement.isRolledBack = c.hasRolledBackStatement(statement.sqlite)
 	_ = statement.sqlite.Reset() // repeats err, or reports the rollback
 	// A RELEASE whose commit fails discards the changes, but SQLite leaves the transaction open.
 	statement.hasUndefinedEffect = c.isAborting || wasWriting && c.files.main.transaction == nil
@@ -248,6 +252,9 @@ func (c *connection) finishStatement(hasKeptChanges bool) {
 	c.files.watchdog.recordStackUse()
 	c.restoreHiddenIndexes()
 	c.isolateState(hasKeptChanges)
+	if !c.isBroken && c.sqlite.GetAutocommit() {
+		c.rows.tally.reset()
+	}
 	c.files.cause, c.commitError = nil, nil
 	c.files.main.hasFailedRead = false
 	c.files.main.unpinView()

@@ -32,6 +32,8 @@ type Options struct {
 	Disk, TempDisk     *resource.Pool
 	Descriptors        *resource.Pool
 	AllowsNewFunctions func() bool
+	// OmitsSummaries turns the counting of rows off.
+	OmitsSummaries bool
 }
 
 // Hooks replace the node log and the gate. A nil hook succeeds.
@@ -78,8 +80,12 @@ func Open(t testing.TB, options Options) *Fixture {
 		OpenBase: func(context.Context, chain.Position) (chain.PageSource, error) { return options.Base, nil },
 	})
 	require.NoError(t, err)
+	writesSummaries := func() bool { return options.AllowsNewFunctions == nil || options.AllowsNewFunctions() }
+	if options.OmitsSummaries {
+		writesSummaries = nil
+	}
 	fixture.Database = engine.Open(fixture.Store, engine.Options{
-		Gate: fixture, Limits: options.Limits, Scheduler: options.Scheduler,
+		Gate: fixture, Limits: options.Limits, Scheduler: options.Scheduler, WritesSummaries: writesSummaries,
 		AllowsNewFunctions: options.AllowsNewFunctions, HeapBudget: options.HeapBudget, TempDirectory: fixture.TempDirectory,
 		Disk: options.TempDisk, Descriptors: options.Descriptors, Owner: cmp.Or(options.Owner, "tenant"),
 	})
