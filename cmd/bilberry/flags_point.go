@@ -41,15 +41,25 @@ func parsePrefixedPointFlags(command *cobra.Command, prefix string) (chain.Point
 	if flag := command.Flag(prefix + "mark"); flag.Changed {
 		return chain.Point{Mark: flag.Value.String()}, adminapi.ValidateMarkName(flag.Value.String())
 	}
-	if flag := command.Flag(prefix + "timestamp"); flag.Changed {
-		instant, err := timestamp.Parse(flag.Value.String(), time.Now())
-		if err != nil {
-			return chain.Point{}, markUsageError(err)
-		}
-		printNotice(command, "--%s %q is %s", flag.Name, flag.Value, formatTime(instant))
-		return chain.AtTime(chain.TimeOf(instant)), nil
+	instant, err := parseTimeFlag(command, prefix+"timestamp")
+	if instant == nil {
+		return chain.Point{}, err
 	}
-	return chain.Point{}, nil
+	return chain.AtTime(chain.TimeOf(*instant)), nil
+}
+
+// parseTimeFlag returns nil if the flag name is not set.
+func parseTimeFlag(command *cobra.Command, name string) (*time.Time, error) {
+	flag := command.Flag(name)
+	if !flag.Changed {
+		return nil, nil
+	}
+	instant, err := timestamp.Parse(flag.Value.String(), time.Now())
+	if err != nil {
+		return nil, markUsageError(err)
+	}
+	printNotice(command, "--%s %q is %s", flag.Name, flag.Value, formatTime(instant))
+	return &instant, nil
 }
 
 // parseTxidFlag returns nil if the flag name is not set.

@@ -216,19 +216,25 @@ func (v *view) findFirstTxidAfter(ctx context.Context, lowerBound chain.Txid, li
 	return next.Txid, err
 }
 
-// searchLayer records the position that find returns.
-func (v *view) searchLayer(
-	ctx context.Context, holder step, find func(*segmentstore.Layer) (chain.Position, error),
-) (chain.Position, error) {
+// loadLayer opens the layer of holder through the cache.
+func (v *view) loadLayer(ctx context.Context, holder step) (*segmentstore.Layer, error) {
 	group := stepGroup{step: holder}
 	content, err := blockcache.Load(ctx, v.cache, group.getIndexKey(), func() (historyContent, int64, error) {
 		content, err := group.openHistory(ctx, blockReader{store: v.store}, 0)
 		return content, content.sizeBytes, err
 	})
+	return content.layer, err
+}
+
+// searchLayer records the position that find returns.
+func (v *view) searchLayer(
+	ctx context.Context, holder step, find func(*segmentstore.Layer) (chain.Position, error),
+) (chain.Position, error) {
+	opened, err := v.loadLayer(ctx, holder)
 	if err != nil {
 		return chain.Position{}, err
 	}
-	position, err := find(content.layer)
+	position, err := find(opened)
 	if err != nil {
 		return chain.Position{}, holder.wrapError(err)
 	}

@@ -180,13 +180,16 @@ func (v *view) listSegmentSteps(ctx context.Context, after, through chain.Txid) 
 			generations = append(generations, archived...)
 		}
 	}
-	var steps []step
-	for _, generation := range append(generations, v.manifest.Generations...) {
+	return v.convertSegments(append(generations, v.manifest.Generations...)), nil
+}
+
+func (v *view) convertSegments(generations []manifest.Generation) (steps []step) {
+	for _, generation := range generations {
 		for index, ref := range generation.Segments {
 			steps = append(steps, step{tenant: v.manifest.Tenant, generation: generation.ID, firstTxid: ref.FirstTxid, lastTxid: ref.Last.Txid, segment: &generation.Segments[index]})
 		}
 	}
-	return steps, nil
+	return steps
 }
 
 // describeGap returns the error for the txids first to last, which nothing references.

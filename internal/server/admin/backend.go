@@ -81,6 +81,7 @@ type Tenant interface {
 	gateway.Tenant
 	ForkRelations
 	MarkCalls
+	CommitLog
 	// GetOwnership returns the same value for as long as this node owns the tenant without interruption.
 	GetOwnership() *engine.Ownership
 	// UpdateTokens durably applies update to a copy of the revocation state.

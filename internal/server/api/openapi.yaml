@@ -104,6 +104,27 @@ paths:
       responses:
         "200": {description: The commit., content: {application/json: {schema: &receipt {$ref: "#/components/schemas/Receipt"}}}}
         default: *error
+  /v1/tenants/{name}/commits:
+    parameters: *tenant
+    get:
+      operationId: list_commits
+      summary: List the retained commits, oldest first. Ranges are inclusive. An owner token suffices. Any page may be short.
+      parameters:
+        - *name_or_id
+        - *expected_id
+        - {name: from_txid, in: query, schema: {type: integer, format: int64, minimum: 0}}
+        - {name: to_txid, in: query, schema: {type: integer, format: int64, minimum: 0}}
+        - {name: from_time, in: query, schema: {type: string, format: date-time}}
+        - {name: to_time, in: query, schema: {type: string, format: date-time}}
+        - {name: table, in: query, description: A table whose rows or definition the commit has changed., schema: {type: string, minLength: 1}}
+        - {name: schema_changed, in: query, schema: {type: boolean}}
+        - {name: min_rows, in: query, description: "The lowest sum of the row counts, of table if that is given.", schema: {type: integer, format: int64, minimum: 0}}
+        - {name: skip_uncounted, in: query, description: "Leaves out the commits without row counts, which otherwise pass each filter that they cannot decide.", schema: {type: boolean}}
+        - {$ref: "#/components/parameters/cursor"}
+        - {$ref: "#/components/parameters/limit"}
+      responses:
+        "200": {description: One page., content: {application/json: {schema: {$ref: "#/components/schemas/CommitList"}}}}
+        default: *error
   /v1/tenants/{name}/generations:
     parameters: *tenant
     get:
@@ -419,6 +440,36 @@ components:
       type: object
       required: [from_txid, to_txid, from_time, to_time]
       properties: {from_txid: *integer, to_txid: *integer, from_time: *time, to_time: *time}
+    CommitList:
+      type: object
+      required: [commits, lost, oldest_txid, latest_txid]
+      properties:
+        commits: {type: array, items: {$ref: "#/components/schemas/Commit"}}
+        lost:
+          type: array
+          description: The txids of this page whose commits the backup lacks.
+          items: {type: object, required: [from_txid, to_txid], properties: {from_txid: *integer, to_txid: *integer}}
+        oldest_txid: {type: integer, format: int64, description: The txid from which the tenant retains its own commits.}
+        latest_txid: *integer
+        next_cursor: *string
+    Commit:
+      type: object
+      required: [txid, timestamp, counted, schema_changed, page_count, tables]
+      properties:
+        txid: *integer
+        timestamp: *time
+        counted: {type: boolean, description: False if the commit has no row counts. Its tables are then empty.}
+        schema_changed: {type: boolean, nullable: true, description: Null if it is unknown.}
+        page_count: {type: integer, nullable: true, description: The number of changed pages. Null if it is unknown.}
+        tables:
+          type: array
+          items:
+            type: object
+            required: [name, inserted, updated, deleted]
+            properties: {name: *string, inserted: *integer, updated: *integer, deleted: *integer}
+        schema_tables: {type: array, items: *string, description: "The tables and views whose definition, indexes or triggers have changed."}
+        origin: {type: string, enum: [import, rewind], description: Set for a state that no transaction has made.}
+        source: {type: string, description: The tenant from which a fork has inherited the commit.}
     CreateRequest:
       type: object
       properties:
