@@ -1,13 +1,13 @@
 package chain
 
-import "strings"
-
 // FoldName returns the form in which SQLite compares names: only ASCII letters have a case.
 func FoldName(name string) string {
-	return strings.Map(func(character rune) rune {
+	// strings.Map would make names equal that differ only in bytes that are not UTF-8.
+	folded := []byte(name)
+	for index, character := range folded {
 		if character >= 'A' && character <= 'Z' {
-			return character + 'a' - 'A'
+			folded[index] += 'a' - 'A'
 		}
-		return character
-	}, name)
+	}
+	return string(folded)
 }

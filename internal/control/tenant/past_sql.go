@@ -40,25 +40,13 @@ func (t *Tenant) OpenPastSession(ctx context.Context, point chain.Point) (*engin
 func (t *Tenant) openPastDatabase(ctx context.Context, point chain.Point) (*pastsql.Database, error) {
 	shared, limits := t.host, t.host.history.GetLimits(t.share)
 	reader := t.getBackup().NewReaderOf(limits.PastSQLStore)
-	cpuShare := shared.Scheduler.OpenGroup(t.share)
-	context.AfterFunc(ctx, cpuShare.Close)
-	options := restore.PageOptions{
-		Cache: shared.BlockCache, MayRestoreFully: true, OnDamage: t.reportReadDamage,
-		Options: restore.Options{
-			FS:            resource.ScratchFS{FS: shared.FS, Pool: shared.Resources.Disk, Owner: t.share},
-			TempDirectory: filepath.Join(shared.Config.DataDir, localcopy.TemporaryDirectory),
-			Budget:        shared.restoreBudget,
-			Throttle:      func(ctx context.Context, _ int) (func(), error) { return cpuShare.AcquireSlot(ctx) },
-		},
-	}
+	options := t.newPastPageOptions(ctx)
 	shared.tasks.Go(func(context.Context) { reader.PrefetchPoint(ctx, point, options) })
 	position, err := t.resolvePoint(objectstore.WithUrgentReads(ctx), limits.PastSQLStore, point)
 	if err != nil {
 		return nil, action.MarkTransient(err)
 	}
-	options.Slots = limits.SelectRestoreSlots(int64(position.PageCount) * int64(reader.Manifest().PageSize))
-	// The point may have been published after reader was made.
-	pages, err := t.getBackup().NewReaderOf(limits.PastSQLStore).OpenPages(ctx, position, options)
+	pages, err := t.openPastPages(ctx, position, options)
 	if err != nil {
 		return nil, action.MarkTransient(err)
 	}
@@ -67,4 +55,28 @@ func (t *Tenant) openPastDatabase(ctx context.Context, point chain.Point) (*past
 	engineOptions := t.newEngineOptions()
 	engineOptions.RefusesDoubleQuotedStrings = func() bool { return t.getBackup().Manifest().RefusesDoubleQuotedStringsAt(position.Txid) }
 	return pastsql.Open(pages, engineOptions, confirmOwnership), nil
+}
+
+// newPastPageOptions returns options that read in the tenant's share of the node until ctx ends.
+func (t *Tenant) newPastPageOptions(ctx context.Context) restore.PageOptions {
+	shared := t.host
+	cpuShare := shared.Scheduler.OpenGroup(t.share)
+	context.AfterFunc(ctx, cpuShare.Close)
+	return restore.PageOptions{
+		Cache: shared.BlockCache, MayRestoreFully: true, OnDamage: t.reportReadDamage,
+		Options: restore.Options{
+			FS:            resource.ScratchFS{FS: shared.FS, Pool: shared.Resources.Disk, Owner: t.share},
+			TempDirectory: filepath.Join(shared.Config.DataDir, localcopy.TemporaryDirectory),
+			Budget:        shared.restoreBudget,
+			Throttle:      func(ctx context.Context, _ int) (func(), error) { return cpuShare.AcquireSlot(ctx) },
+		},
+	}
+}
+
+// openPastPages uses a new reader, because position may have been published after any earlier one was made.
+func (t *Tenant) openPastPages(ctx context.Context, position chain.Position, options restore.PageOptions) (*restore.Pages, error) {
+	limits := t.host.history.GetLimits(t.share)
+	reader := t.getBackup().NewReaderOf(limits.PastSQLStore)
+	options.Slots = limits.SelectRestoreSlots(int64(position.PageCount) * int64(reader.Manifest().PageSize))
+	return reader.OpenPages(ctx, position, options)
 }

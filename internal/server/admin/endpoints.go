@@ -26,6 +26,8 @@ func (h *Handler) ListEndpoints() []gateway.Endpoint {
 			AllowsID: true, Serve: onOwner(h.servePoint)},
 		{Pattern: "GET " + tenant + "/commits", Name: "list_commits", Access: owner, Query: commitLogParameters, AllowsDeleted: true,
 			AllowsID: true, Serve: onOwner(h.limitOperations(serveCommitLog))},
+		{Pattern: "GET " + tenant + "/diff", Name: "read_diff", Access: owner, Query: diffParameters, AllowsDeleted: true,
+			AllowsID: true, Serve: onOwner(h.limitOperations(h.serveDiff))},
 		{Pattern: "GET " + tenant + "/generations", Name: "list_generations", Query: expectedID, AllowsDeleted: true,
 			AllowsID: true, Serve: onOwner(serveGenerations)},
 		{Pattern: "POST " + tenant + "/sync", Name: "sync", Serve: onOwner(h.newJobHandler(Tenant.Sync))},

@@ -27,6 +27,7 @@ type Handler struct {
 	gateway      *gateway.Gateway
 	operations   *operation.Runner
 	backend      Backend
+	readAuditor  *gateway.ReadAuditor
 	detector     *health.Detector
 	expiryClock  clock.Clock
 	recordPeriod func(chain.TenantID, *engine.Ownership)
@@ -37,7 +38,7 @@ func NewHandler(options Options) *Handler {
 	return &Handler{
 		gateway: options.Gateway, operations: options.Operations, backend: options.Backend,
 		detector:    health.NewDetector(options.Gateway.Config.NodeID, options.Gateway.Membership),
-		expiryClock: options.ExpiryClock, recordPeriod: options.RecordPeriod,
+		expiryClock: options.ExpiryClock, recordPeriod: options.RecordPeriod, readAuditor: options.Gateway.NewReadAuditor(),
 	}
 }
 

@@ -55,7 +55,7 @@ func TestEachAccessLevelReachesExactlyItsRoutes(t *testing.T) {
 		adminapi.AccessReadOnly:  sqlRoutes,
 		adminapi.AccessReadWrite: sqlRoutes,
 		adminapi.AccessOwner: append([]string{
-			"get_status", "resolve_point", "list_commits", "fork", "list_forks", "restore", "get_operation",
+			"get_status", "resolve_point", "list_commits", "read_diff", "fork", "list_forks", "restore", "get_operation",
 			"create_mark", "list_marks", "delete_mark",
 		}, sqlRoutes...),
 	} {

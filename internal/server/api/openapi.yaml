@@ -125,6 +125,28 @@ paths:
       responses:
         "200": {description: One page., content: {application/json: {schema: {$ref: "#/components/schemas/CommitList"}}}}
         default: *error
+  /v1/tenants/{name}/diff:
+    parameters: *tenant
+    get:
+      operationId: read_diff
+      summary: List the rows that differ between two points, by table and key. Any page may be short or empty. An owner token suffices.
+      parameters:
+        - *name_or_id
+        - *expected_id
+        - {name: txid, in: query, description: "One commit, instead of both points.", schema: {type: integer, format: int64, minimum: 1}}
+        - {name: from_txid, in: query, description: The first point. It may be the later one., schema: {type: integer, format: int64, minimum: 0}}
+        - {name: from_time, in: query, schema: {type: string, format: date-time}}
+        - {name: from_mark, in: query, schema: {type: string}}
+        - {name: to_txid, in: query, description: The second point. The default is the latest commit., schema: {type: integer, format: int64, minimum: 0}}
+        - {name: to_time, in: query, schema: {type: string, format: date-time}}
+        - {name: to_mark, in: query, schema: {type: string}}
+        - {name: table, in: query, description: Its name at either point. A virtual table selects its shadow tables., schema: {type: string}}
+        - {name: format, in: query, description: With sql a page has sql instead of changes., schema: {type: string, enum: [json, sql], default: json}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
+        - *cursor
+      responses:
+        "200": {description: One page., content: {application/json: {schema: {$ref: "#/components/schemas/DiffPage"}}}}
+        default: *error
   /v1/tenants/{name}/generations:
     parameters: *tenant
     get:
@@ -432,6 +454,43 @@ components:
       type: object
       description: At most one field. With none, the latest acknowledged commit.
       properties: {txid: *integer, timestamp: *time, mark: {type: string}}
+    DiffPage:
+      type: object
+      required: [from, to, schema_changes, changes]
+      properties:
+        from: *receipt
+        to: *receipt
+        schema_changes: {type: array, description: Empty after the first page., items: {$ref: "#/components/schemas/SchemaChange"}}
+        changes: {type: array, items: {$ref: "#/components/schemas/RowChange"}}
+        sql: {type: string, description: The parts of all pages together are one transaction that changes the first point into the second.}
+        next_cursor: *string
+    SchemaChange:
+      type: object
+      required: [operation, type, name, table, before, after]
+      properties:
+        operation: {type: string, enum: [create, alter, drop]}
+        type: {type: string, enum: [table, index, view, trigger]}
+        name: *string
+        old_name: {type: string, description: The former name of a renamed table.}
+        table: *string
+        before: &definition {type: string, nullable: true, description: "The CREATE statement, or null if the object is absent."}
+        after: *definition
+    RowChange:
+      type: object
+      required: [table, operation, key, before, after]
+      properties:
+        table: *string
+        virtual_table: {type: string, description: Set if the table is one of its shadow tables.}
+        operation: {type: string, enum: [insert, update, delete]}
+        key: {type: object, description: "The rowid, under the name of the INTEGER PRIMARY KEY if there is one, or the primary key of a WITHOUT ROWID table."}
+        before: &row
+          type: object
+          nullable: true
+          description: >-
+            Each column's value, or null if the row is absent. A value is null, a 64-bit integer, a number with a decimal point
+            or an exponent, a string, or an object whose type is blob or text (not UTF-8) with base64, or float with the value
+            Infinity or -Infinity.
+        after: *row
     Receipt:
       type: object
       required: [txid, timestamp, checksum]

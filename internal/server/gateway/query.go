@@ -99,23 +99,31 @@ func (c *Call) GetLimitParameterUpTo(maxLimit int) (int, error) {
 
 // GetPointParameter returns the point that txid, timestamp or mark selects, or the latest one.
 func (c *Call) GetPointParameter() (chain.Point, error) {
+	return c.GetNamedPointParameter("txid", "timestamp", "mark")
+}
+
+// GetNamedPointParameter is GetPointParameter for parameters with other names.
+func (c *Call) GetNamedPointParameter(txidName, timeName, markName string) (chain.Point, error) {
 	var point adminapi.Point
-	if c.Query.Has("txid") {
-		txid, err := strconv.ParseUint(c.Query.Get("txid"), 10, 64)
+	if c.Query.Has(txidName) {
+		txid, err := strconv.ParseUint(c.Query.Get(txidName), 10, 64)
 		if err != nil {
-			return chain.Point{}, c.NewParameterError("txid", "a non-negative integer")
+			return chain.Point{}, c.NewParameterError(txidName, "a non-negative integer")
 		}
 		point.Txid = new(chain.Txid(txid))
 	}
-	if c.Query.Has("timestamp") {
-		timestamp, err := time.Parse(time.RFC3339Nano, c.Query.Get("timestamp"))
+	if c.Query.Has(timeName) {
+		timestamp, err := time.Parse(time.RFC3339Nano, c.Query.Get(timeName))
 		if err != nil {
-			return chain.Point{}, c.NewParameterError("timestamp", ExpectedTime+", with a plus sign encoded as %2B")
+			return chain.Point{}, c.NewParameterError(timeName, ExpectedTime+", with a plus sign encoded as %2B")
 		}
 		point.Timestamp = &timestamp
 	}
-	if point.Mark = c.Query.Get("mark"); point.Mark == "" && c.Query.Has("mark") {
-		return chain.Point{}, c.NewParameterError("mark", "the name of a mark")
+	if point.Mark = c.Query.Get(markName); point.Mark == "" && c.Query.Has(markName) {
+		return chain.Point{}, c.NewParameterError(markName, "the name of a mark")
+	}
+	if point.Txid != nil && point.Timestamp != nil || point.Mark != "" && (point.Txid != nil || point.Timestamp != nil) {
+		return chain.Point{}, failure.Errorf(failure.InvalidRequest, "%s, %s and %s are mutually exclusive", txidName, timeName, markName)
 	}
 	return point.ToChain()
 }

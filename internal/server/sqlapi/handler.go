@@ -28,7 +28,7 @@ type Handler struct {
 	sqlServer      *hrana.Server
 	sequential     *sequentialClients
 	failureReports *gateway.RateTable[gateway.Scope]
-	pastAuditTimes *pastAuditTimes
+	readAuditor    *gateway.ReadAuditor
 }
 
 // NewHandler returns a Handler, and registers with entry the routes that ListEndpoints omits.
@@ -37,7 +37,7 @@ func NewHandler(entry *gateway.Gateway) *Handler {
 		gateway:        entry,
 		sequential:     newSequentialClients(entry.Resources.Machine.CPUs),
 		failureReports: gateway.NewRateTable[gateway.Scope](failureReportRate, failureReportRate),
-		pastAuditTimes: newPastAuditTimes(),
+		readAuditor:    entry.NewReadAuditor(),
 	}
 	h.sqlServer = hrana.NewServer(hrana.Options{
 		NodeID: entry.Config.NodeID, RedeemAtIssuer: h.redeemBatonAtIssuer, Memory: entry.Resources.Memory,

@@ -7,8 +7,6 @@ import (
 	"strings"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
@@ -16,26 +14,6 @@ import (
 	"bilberry.dev/bilberry/internal/server/hrana"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 )
-
-const (
-	// pastAuditInterval is how long one audit record covers the streams of one token at one point.
-	pastAuditInterval = 10 * time.Minute
-	maxAuditedPoints  = 4096
-)
-
-// pastAccess is what one audit record of past SQL covers.
-type pastAccess struct {
-	tenant       chain.TenantID
-	actor, point string
-}
-
-// pastAuditTimes holds the time of each pastAccess's latest audit record.
-type pastAuditTimes = lru.Cache[pastAccess, time.Time]
-
-func newPastAuditTimes() *pastAuditTimes {
-	times, _ := lru.New[pastAccess, time.Time](maxAuditedPoints) // Fails only for a size below 1.
-	return times
-}
 
 func parsePathPoint(text string) (chain.Point, error) {
 	if txid, err := strconv.ParseUint(text, 10, 64); err == nil {
@@ -69,14 +47,5 @@ func (h *Handler) bindPoint(c *gateway.Call, tenant Tenant, target *hrana.Target
 
 // auditPastAccess does not record every request, because drivers send one for each statement.
 func (h *Handler) auditPastAccess(c *gateway.Call, tenant Tenant, point chain.Point) error {
-	access := pastAccess{tenant: tenant.ID(), actor: c.Identity.String(), point: point.String()}
-	if recordTime, _ := h.pastAuditTimes.Get(access); time.Since(recordTime) < pastAuditInterval {
-		return nil
-	}
-	if err := h.gateway.Limits.CheckAuditRate(c); err != nil {
-		return err
-	}
-	h.gateway.AuditLog.WriteRecord(c, "ok", gateway.AuditDetails{"tenant_id": access.tenant, "point": access.point})
-	h.pastAuditTimes.Add(access, time.Now())
-	return nil
+	return h.readAuditor.RecordRead(c, gateway.AuditDetails{"tenant_id": tenant.ID(), "point": point.String()})
 }

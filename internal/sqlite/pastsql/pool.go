@@ -2,6 +2,7 @@ package pastsql
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"sync"
 	"time"
@@ -46,28 +47,46 @@ type Pool struct {
 type openPoint struct {
 	key    Key
 	cancel context.CancelFunc
-	// opened is closed once database or err is set.
+	// opened is closed once value or err is set.
 	opened chan struct{}
 
 	// The pool's mutex guards the rest.
-	database    *Database
+	// value is a Database, or another reader of past pages.
+	value       io.Closer
 	err         error
 	waiterCount int
 	lastUsed    time.Time
 }
 
 func (o *openPoint) isUnused() bool {
-	return o.waiterCount == 0 && (o.database == nil || o.database.engine.SessionCount() == 0)
+	database, isDatabase := o.value.(*Database)
+	return o.waiterCount == 0 && (!isDatabase || database.engine.SessionCount() == 0)
 }
 
 // NewPool returns a Pool that closes its points when tasks ends.
 func NewPool(tasks *task.Group) *Pool { return &Pool{tasks: tasks, points: map[Key]*openPoint{}} }
 
-// OpenSession starts a session at the point of key. Concurrent calls share one call of open, whose error is not kept.
-func (p *Pool) OpenSession(ctx context.Context, key Key, open OpenFunc) (*engine.Session, error) {
-	point, err := p.acquirePoint(key, open)
+// OpenSession starts a session at the point of key, as a call of Use.
+func (p *Pool) OpenSession(ctx context.Context, key Key, open OpenFunc) (session *engine.Session, err error) {
+	err = Use(ctx, p, key, open, func(database *Database) (err error) {
+		session, err = database.OpenSession(ctx)
+		return err
+	})
+	return session, err
+}
+
+// Use calls use with the value of key, which stays open meanwhile. Concurrent calls share one call of open, whose error
+// is not kept. It may outlast ctx, and its own context lasts until the value is closed. One key has values of one type.
+func Use[Value io.Closer](ctx context.Context, p *Pool, key Key, open func(context.Context) (Value, error), use func(Value) error) error {
+	point, err := p.acquirePoint(key, func(ctx context.Context) (io.Closer, error) {
+		value, err := open(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return value, nil
+	})
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer func() {
 		p.mutex.Lock()
@@ -78,18 +97,18 @@ func (p *Pool) OpenSession(ctx context.Context, key Key, open OpenFunc) (*engine
 	case <-point.opened:
 	case <-p.tasks.Context().Done():
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return ctx.Err()
 	}
 	switch {
 	case p.tasks.Context().Err() != nil:
-		return nil, errPoolClosed
+		return errPoolClosed
 	case point.err != nil:
-		return nil, point.err
+		return point.err
 	}
-	return point.database.OpenSession(ctx)
+	return use(point.value.(Value))
 }
 
-func (p *Pool) acquirePoint(key Key, open OpenFunc) (*openPoint, error) {
+func (p *Pool) acquirePoint(key Key, open func(context.Context) (io.Closer, error)) (*openPoint, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	point := p.points[key]
@@ -133,11 +152,11 @@ func (p *Pool) evictFor(owner resource.Owner) error {
 	return nil
 }
 
-// runPoint keeps the database of point open until ctx ends.
-func (p *Pool) runPoint(ctx context.Context, point *openPoint, open OpenFunc) {
-	database, err := open(ctx)
+// runPoint keeps the value of point open until ctx ends.
+func (p *Pool) runPoint(ctx context.Context, point *openPoint, open func(context.Context) (io.Closer, error)) {
+	value, err := open(ctx)
 	p.mutex.Lock()
-	if point.database, point.err = database, err; err != nil {
+	if point.value, point.err = value, err; err != nil {
 		p.removePoint(point)
 	}
 	p.mutex.Unlock()
@@ -146,7 +165,7 @@ func (p *Pool) runPoint(ctx context.Context, point *openPoint, open OpenFunc) {
 		return
 	}
 	<-ctx.Done()
-	if err := database.Close(); err != nil {
+	if err := value.Close(); err != nil {
 		slog.Warn("closing a past point failed", "tenant", point.key.Tenant, "point", point.key.Point, "error", err)
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ncruces/go-sqlite3"
 
+	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/format/btree"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 )
@@ -16,7 +17,7 @@ const realAffinity = "REAL"
 
 // findAffinity returns the type name that has the affinity of declaredType (https://sqlite.org/datatype3.html).
 func findAffinity(declaredType string, isStrict bool) string {
-	name := foldName(declaredType)
+	name := chain.FoldName(declaredType)
 	switch {
 	case strings.Contains(name, "int"):
 		return "INTEGER"

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 )
 
@@ -53,7 +54,7 @@ func (d *Diff) matchSchemas() error {
 	d.tables = pairTables(d.states[fromSide], d.states[toSide])
 	d.schemaChanges = d.compareObjects()
 	if d.options.Table != "" {
-		if err := d.selectTable(foldName(d.options.Table)); err != nil {
+		if err := d.selectTable(chain.FoldName(d.options.Table)); err != nil {
 			return err
 		}
 	}
@@ -66,19 +67,19 @@ func (d *Diff) matchSchemas() error {
 }
 
 func (d *Diff) selectTable(name string) error {
-	isNamed := func(object Object) bool { return object.Type == "table" && foldName(object.Name) == name }
+	isNamed := func(object Object) bool { return object.Type == "table" && chain.FoldName(object.Name) == name }
 	if !slices.ContainsFunc(d.states[fromSide].objects, isNamed) && !slices.ContainsFunc(d.states[toSide].objects, isNamed) {
 		return failure.Errorf(failure.NotFound, "table %.200q exists at neither point", d.options.Table)
 	}
 	names := map[string]bool{name: true}
 	isSelected := func(table *Table) bool {
-		return table != nil && (foldName(table.Name) == name || foldName(table.VirtualTable) == name)
+		return table != nil && (chain.FoldName(table.Name) == name || chain.FoldName(table.VirtualTable) == name)
 	}
 	d.tables = slices.DeleteFunc(d.tables, func(pair *TablePair) bool { return !isSelected(pair.Before) && !isSelected(pair.After) })
 	for _, pair := range d.tables {
-		names[foldName(pair.Name)], names[foldName(cmp.Or(pair.Before, pair.After).Name)] = true, true
+		names[chain.FoldName(pair.Name)], names[chain.FoldName(cmp.Or(pair.Before, pair.After).Name)] = true, true
 	}
-	d.schemaChanges = slices.DeleteFunc(d.schemaChanges, func(change SchemaChange) bool { return !names[foldName(change.Table)] })
+	d.schemaChanges = slices.DeleteFunc(d.schemaChanges, func(change SchemaChange) bool { return !names[chain.FoldName(change.Table)] })
 	return nil
 }
 
@@ -87,20 +88,20 @@ func pairTables(from, to *state) (pairs []*TablePair) {
 	isComparable := from.header.Encoding == to.header.Encoding
 	byName, byRootPage, isPaired := map[string]*Table{}, map[uint32]*Table{}, map[*Table]bool{}
 	for _, before := range from.tables {
-		byName[foldName(before.Name)], byRootPage[before.rootPage] = before, before
+		byName[chain.FoldName(before.Name)], byRootPage[before.rootPage] = before, before
 	}
 	for _, after := range to.tables {
-		if before := byName[foldName(after.Name)]; before != nil {
+		if before := byName[chain.FoldName(after.Name)]; before != nil {
 			delete(byRootPage, before.rootPage)
 		}
 	}
 	for _, after := range to.tables {
-		before := byName[foldName(after.Name)]
+		before := byName[chain.FoldName(after.Name)]
 		if candidate := byRootPage[after.rootPage]; before == nil && candidate != nil && mayBeRenamed(candidate, after) {
 			before = candidate
 		}
 		pair := &TablePair{Name: after.Name, After: after}
-		if before != nil && isComparable && foldName(before.VirtualTable) == foldName(after.VirtualTable) &&
+		if before != nil && isComparable && chain.FoldName(before.VirtualTable) == chain.FoldName(after.VirtualTable) &&
 			(after.VirtualTable == "" || from.findDefinition(before.VirtualTable) == to.findDefinition(after.VirtualTable)) {
 			if matched := matchColumns(before, after); matched.hasSameKey() {
 				pair, isPaired[before] = matched, true
@@ -116,7 +117,7 @@ func pairTables(from, to *state) (pairs []*TablePair) {
 	}
 	// The dropped table of a name precedes the created one.
 	slices.Reverse(pairs)
-	slices.SortStableFunc(pairs, func(a, b *TablePair) int { return cmp.Compare(foldName(a.Name), foldName(b.Name)) })
+	slices.SortStableFunc(pairs, func(a, b *TablePair) int { return cmp.Compare(chain.FoldName(a.Name), chain.FoldName(b.Name)) })
 	return pairs
 }
 
@@ -129,7 +130,7 @@ func mayBeRenamed(before, after *Table) bool {
 // IsInternalTable reports whether SQLite maintains the table with name, as it does sqlite_sequence.
 func IsInternalTable(name string) bool {
 	const prefix = "sqlite_"
-	return len(name) >= len(prefix) && foldName(name[:len(prefix)]) == prefix
+	return len(name) >= len(prefix) && chain.FoldName(name[:len(prefix)]) == prefix
 }
 
 // matchColumns matches columns by name. Of the others, two with the same index are one that was renamed.
@@ -138,7 +139,7 @@ func matchColumns(before, after *Table) *TablePair {
 	pair := &TablePair{Name: after.Name, Before: before, After: after, hasSameLayout: true}
 	beforeIndexes, isMatched := map[string]int{}, make([]bool, len(before.Columns))
 	for index, column := range before.Columns {
-		beforeIndexes[foldName(column.Name)] = index
+		beforeIndexes[chain.FoldName(column.Name)] = index
 	}
 	pair.BeforeColumns = slices.Repeat([]int{-1}, len(after.Columns))
 	match := func(beforeIndex, afterIndex int) {
@@ -148,7 +149,7 @@ func matchColumns(before, after *Table) *TablePair {
 		}
 	}
 	for index, column := range after.Columns {
-		if beforeIndex, hasName := beforeIndexes[foldName(column.Name)]; hasName {
+		if beforeIndex, hasName := beforeIndexes[chain.FoldName(column.Name)]; hasName {
 			match(beforeIndex, index)
 		}
 	}
@@ -199,8 +200,8 @@ func (d *Diff) compareObjects() (changes []SchemaChange) {
 		if after.Type == "table" {
 			formerName = cmp.Or(oldNames[after.Name], after.Name)
 		}
-		before, existed := remaining[objectName{after.Type, foldName(formerName)}]
-		delete(remaining, objectName{after.Type, foldName(formerName)})
+		before, existed := remaining[objectName{after.Type, chain.FoldName(formerName)}]
+		delete(remaining, objectName{after.Type, chain.FoldName(formerName)})
 		change := SchemaChange{Type: after.Type, Name: after.Name, Table: after.Table, Operation: Create, Before: before.SQL, After: after.SQL}
 		if existed {
 			change.Operation = Alter

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/btree"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
@@ -26,7 +27,7 @@ func (o Object) IsVirtualTable() bool { return o.Type == "table" && o.rootPage =
 // objectName has a folded name.
 type objectName struct{ objectType, name string }
 
-func (o Object) getName() objectName { return objectName{o.Type, foldName(o.Name)} }
+func (o Object) getName() objectName { return objectName{o.Type, chain.FoldName(o.Name)} }
 
 // Table describes a table that has a b-tree.
 type Table struct {
@@ -80,17 +81,6 @@ const (
 // QuoteIdentifier returns name as SQL.
 func QuoteIdentifier(name string) string { return `"` + strings.ReplaceAll(name, `"`, `""`) + `"` }
 
-// foldName returns the form in which SQLite compares names, which folds only ASCII letters.
-func foldName(name string) string {
-	folded := []byte(name)
-	for index, character := range folded {
-		if character >= 'A' && character <= 'Z' {
-			folded[index] += 'a' - 'A'
-		}
-	}
-	return string(folded)
-}
-
 func (s *state) loadSchema(ctx context.Context, cache *SchemaCache) error {
 	if s.pageCount == 0 {
 		return nil
@@ -114,7 +104,7 @@ func (s *state) loadSchema(ctx context.Context, cache *SchemaCache) error {
 // findDefinition returns the SQL of the table with name, or "".
 func (s *state) findDefinition(name string) string {
 	for _, object := range s.objects {
-		if object.getName() == (objectName{"table", foldName(name)}) {
+		if object.getName() == (objectName{"table", chain.FoldName(name)}) {
 			return object.SQL
 		}
 	}
@@ -223,8 +213,8 @@ func (t *Table) checkKeyName() error {
 }
 
 func (t *Table) findColumn(name string) int {
-	name = foldName(name)
-	return slices.IndexFunc(t.Columns, func(column Column) bool { return foldName(column.Name) == name })
+	name = chain.FoldName(name)
+	return slices.IndexFunc(t.Columns, func(column Column) bool { return chain.FoldName(column.Name) == name })
 }
 
 // readPrimaryKey reads the layout of a WITHOUT ROWID table, whose records start with the key.

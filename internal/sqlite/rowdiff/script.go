@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 )
@@ -35,12 +36,12 @@ func newScript(d *Diff) *script {
 		virtualTables: map[string]*virtualTable{},
 	}
 	for _, change := range d.schemaChanges {
-		if s.changedObjects[objectName{change.Type, foldName(change.Name)}] = true; change.Type == "view" {
-			s.writtenTables[foldName(change.Name)] = true
+		if s.changedObjects[objectName{change.Type, chain.FoldName(change.Name)}] = true; change.Type == "view" {
+			s.writtenTables[chain.FoldName(change.Name)] = true
 		}
 	}
 	prefix, objects := "diff_copy_", slices.Concat(d.states[fromSide].objects, d.states[toSide].objects)
-	for slices.ContainsFunc(objects, func(object Object) bool { return strings.HasPrefix(foldName(object.Name), prefix) }) {
+	for slices.ContainsFunc(objects, func(object Object) bool { return strings.HasPrefix(chain.FoldName(object.Name), prefix) }) {
 		prefix += "_"
 	}
 	for index, pair := range d.tables {
@@ -49,7 +50,7 @@ func newScript(d *Diff) *script {
 		}
 		for _, table := range []*Table{pair.Before, pair.After} {
 			if table != nil && (d.MayDiffer(pair) || s.copies[pair] != "") {
-				s.writtenTables[foldName(table.Name)] = true
+				s.writtenTables[chain.FoldName(table.Name)] = true
 			}
 		}
 	}
@@ -80,7 +81,7 @@ func (s *script) formatValue(value engine.Value) string {
 
 // isReplaced reports whether the script drops object, or creates it, apart from its table.
 func (s *script) isReplaced(object Object) bool {
-	return s.changedObjects[object.getName()] || object.Type == "trigger" && s.writtenTables[foldName(object.Table)]
+	return s.changedObjects[object.getName()] || object.Type == "trigger" && s.writtenTables[chain.FoldName(object.Table)]
 }
 
 func (s *script) writePrologue(ctx context.Context) error {
@@ -247,12 +248,12 @@ func (s *script) writeEpilogue(ctx context.Context) error {
 			s.writeStatement("DROP TABLE ", s.copies[pair])
 		}
 		if pair.Before == nil || s.copies[pair] != "" {
-			isCreated[foldName(pair.Name)] = true
+			isCreated[chain.FoldName(pair.Name)] = true
 		}
 	}
 	for _, objectType := range []string{"index", "view", "trigger"} {
 		for _, object := range s.diff.states[toSide].objects {
-			if object.Type == objectType && object.SQL != "" && (s.isReplaced(object) || isCreated[foldName(object.Table)]) {
+			if object.Type == objectType && object.SQL != "" && (s.isReplaced(object) || isCreated[chain.FoldName(object.Table)]) {
 				s.writeDefinition(object.SQL)
 			}
 		}
@@ -291,8 +292,8 @@ func (s *script) writeSequences(ctx context.Context) error {
 	}
 	isCompared := slices.ContainsFunc(s.diff.tables, func(pair *TablePair) bool { return pair.Name == sequenceTable })
 	for _, name := range slices.Sorted(maps.Keys(literals)) {
-		isSelected := isCompared || foldName(name) == foldName(s.diff.options.Table)
-		if s.writtenTables[foldName(name)] || isSelected && !slices.Equal(literals[name][fromSide], literals[name][toSide]) {
+		isSelected := isCompared || chain.FoldName(name) == chain.FoldName(s.diff.options.Table)
+		if s.writtenTables[chain.FoldName(name)] || isSelected && !slices.Equal(literals[name][fromSide], literals[name][toSide]) {
 			s.writeStatement("DELETE FROM sqlite_sequence WHERE name = ", s.formatValue(engine.Value{Type: engine.Text, Bytes: []byte(name)}))
 			for _, row := range literals[name][toSide] {
 				s.writeStatement("INSERT INTO sqlite_sequence VALUES ", row)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 	"bilberry.dev/bilberry/internal/sqlite/sqlscript"
 )
@@ -36,7 +37,7 @@ var (
 
 func classifyModule(sql string) moduleKind {
 	clause, _ := sqlscript.CutAfterKeyword(sql, "using")
-	clause = commentPattern.ReplaceAllString(foldName(clause), " ")
+	clause = commentPattern.ReplaceAllString(chain.FoldName(clause), " ")
 	switch match := modulePattern.FindStringSubmatch(clause); {
 	case match == nil:
 		return unknownModule
@@ -63,8 +64,8 @@ type virtualTable struct {
 }
 
 func (s *script) findShadowTable(virtualTableName, suffix string) *TablePair {
-	name := foldName(virtualTableName + "_" + suffix)
-	if index := slices.IndexFunc(s.diff.tables, func(pair *TablePair) bool { return pair.After != nil && foldName(pair.Name) == name }); index >= 0 {
+	name := chain.FoldName(virtualTableName + "_" + suffix)
+	if index := slices.IndexFunc(s.diff.tables, func(pair *TablePair) bool { return pair.After != nil && chain.FoldName(pair.Name) == name }); index >= 0 {
 		return s.diff.tables[index]
 	}
 	return nil
@@ -139,7 +140,7 @@ func (s *script) writeShadowChange(ctx context.Context, change *Change) error {
 	if err != nil {
 		return err
 	}
-	switch suffix := foldName(shadow.Name[len(shadow.VirtualTable)+1:]); {
+	switch suffix := chain.FoldName(shadow.Name[len(shadow.VirtualTable)+1:]); {
 	case suffix == "config" && change.After != nil && string(change.After[0].Bytes) != "version":
 		s.writeStatement("INSERT INTO ", table.quotedName, "(", table.quotedName, ", rank) VALUES ", s.formatRow(change.After))
 	case suffix == "content" && table.kind == searchModule && change.After != nil:

@@ -66,7 +66,9 @@ func BuildSampleRequest(route gateway.Endpoint, tenant, operationID string) (tar
 		"revoke_tokens": `{"all":true}`, "update_settings": `{"retention":"1h"}`, "accept_loss": `{"confirm":"node-1"}`,
 		"remove_node": `{"confirm":"node-1"}`, "create_mark": `{"name":"sample"}`,
 	}
-	return strings.NewReplacer("{name}", tenant, "{mark}", "sample", "{node}", "node-1", "{id}", operationID).Replace(route.Pattern), bodies[route.Name]
+	queries := map[string]string{"read_diff": "?from_txid=0"}
+	return strings.NewReplacer("{name}", tenant, "{mark}", "sample", "{node}", "node-1", "{id}", operationID).Replace(route.Pattern) + queries[route.Name],
+		bodies[route.Name]
 }
 
 func RequireCode(t testing.TB, expected failure.Code, err error) {
