@@ -49,6 +49,9 @@ linters:
         linters: [exhaustive]
       - path: (_test\.go|^(cmd|test)/|^internal/(base/vfs|base/clock|sqlite/engine/enginetest|log/stream/streamtest|control/config|testsupport|tools)/)
         linters: [forbidigo]
+      # The agent is no node, and its locks and mappings need descriptors.
+      - path: ^internal/(sqlite/walreader|server/agent)/
+        linters: [forbidigo]
       - path: _test\.go
         linters: [bodyclose, funlen, gocognit]
 

@@ -8,12 +8,8 @@ import (
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
-)
 
-// SQLite's readers share a lock on this range, and a writer locks it exclusively before it changes the file.
-const (
-	sharedLockOffset = 1<<30 + 2
-	sharedLockBytes  = 510
+	"bilberry.dev/bilberry/internal/sqlite/walreader"
 )
 
 // openImportInput checks a file that is redirected to standard input as it does a named one.
@@ -76,7 +72,7 @@ func newStableFileReader(file *os.File, path string) (_ io.ReadCloser, size int6
 }
 
 func (r *stableFileReader) setLock(lockType int16) error {
-	lock := unix.Flock_t{Type: lockType, Start: sharedLockOffset, Len: sharedLockBytes}
+	lock := unix.Flock_t{Type: lockType, Start: walreader.SharedLockOffset, Len: walreader.SharedLockBytes}
 	return unix.FcntlFlock(r.file.Fd(), unix.F_OFD_SETLK, &lock)
 }
 

@@ -1,0 +1,61 @@
+package agent
+
+import (
+	"encoding/json"
+	"fmt"
+	"path/filepath"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/sourceapi"
+	"bilberry.dev/bilberry/internal/base/vfs"
+)
+
+const bindingName = "tenant.json"
+
+// binding ties a file's spool to a tenant. It is the content of the file bindingName beside the spool.
+type binding struct {
+	Path     string            `json:"path"`
+	PageSize int               `json:"page_size"`
+	Session  sourceapi.Session `json:"session"`
+	// TxidOffset is added to the spool's txids. It changes when the cluster continues after an accepted loss.
+	TxidOffset chain.Txid `json:"txid_offset,omitzero"`
+	// FenceAttempt is the cutover for which the agent may have fenced the file. It is stored before the fence.
+	FenceAttempt string `json:"fence_attempt,omitzero"`
+}
+
+func (f *follower) getBinding() binding {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.binding
+}
+
+// updateBinding makes the change durable before it takes effect.
+func (f *follower) updateBinding(change func(*binding)) error {
+	f.bindingMutex.Lock()
+	defer f.bindingMutex.Unlock()
+	previous := f.getBinding()
+	next := previous
+	if change(&next); next == previous {
+		return nil
+	}
+	if err := writeJSON(f.agent.options.FS, filepath.Join(f.directory, bindingName), next); err != nil {
+		return err
+	}
+	f.updateStatus(func() { f.binding = next })
+	return nil
+}
+
+func readJSON(files vfs.FS, path string, value any) error {
+	content, err := vfs.ReadFile(files, path)
+	if err != nil {
+		return err
+	}
+	if err = json.Unmarshal(content, value); err != nil {
+		return fmt.Errorf("%s is damaged; remove its directory, which starts a resync: %w", path, err)
+	}
+	return nil
+}
+
+func writeJSON(files vfs.FS, path string, value any) error {
+	return vfs.ReplaceFile(files, path, func(file vfs.File) error { return json.NewEncoder(file).Encode(value) })
+}

@@ -1,0 +1,417 @@
+// Package spool keeps the captured transactions of one database on the agent's disk until they are published.
+package spool
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/sourceapi"
+	"bilberry.dev/bilberry/internal/base/vfs"
+)
+
+const (
+	segmentSuffix = ".spool"
+	segmentBytes  = 4 << 20
+	// idleSegmentBytes is the size above which a last segment is replaced once it is published.
+	idleSegmentBytes = 4 << 10
+	// EntryBytes is the patch volume at which a writer ends an Entry, so that Read can return any.
+	EntryBytes = 1 << 20
+	readBytes  = sourceapi.TargetBodyBytes
+)
+
+// ErrDamaged means that entries are unreadable, as after a power failure.
+var ErrDamaged = errors.New("the spool is damaged")
+
+// Budget bounds the total size of several spools.
+type Budget struct {
+	LimitBytes int64
+	usedBytes  atomic.Int64
+}
+
+// GetUsedBytes returns the size of all segments.
+func (b *Budget) GetUsedBytes() int64 { return b.usedBytes.Load() }
+
+// Position is a boundary between entries. The zero value precedes them all.
+type Position struct {
+	Segment uint64
+	Offset  int64
+}
+
+// IsBefore reports whether p precedes other.
+func (p Position) IsBefore(other Position) bool {
+	return p.Segment < other.Segment || p.Segment == other.Segment && p.Offset < other.Offset
+}
+
+// segment is a file that starts with a StateOnly entry, so that no earlier one is needed. No transaction spans two.
+type segment struct {
+	number uint64
+	// size ends the last whole transaction, whose txid is lastTxid.
+	size     int64
+	lastTxid chain.Txid
+	isSynced bool
+}
+
+// Spool is a queue of entries with one writer and one reader, which may be different goroutines.
+// It keeps no file open, since an agent has thousands.
+type Spool struct {
+	files     vfs.FS
+	directory string
+	budget    *Budget
+
+	mutex    sync.Mutex
+	segments []*segment
+	state    State
+	// buffer follows the last segment and partBytes of Part entries. hasOpenParts is set until their Commit.
+	buffer            []byte
+	partBytes         int64
+	hasOpenParts      bool
+	isDirectorySynced bool
+	// isPublished is set while every entry is published.
+	isPublished bool
+}
+
+// Open reads the spool in directory, which exists. Without a usable segment it is empty until Reset.
+func Open(files vfs.FS, directory string, budget *Budget) (*Spool, error) {
+	s := &Spool{files: files, directory: directory, budget: budget}
+	names, err := files.ReadDir(directory)
+	if err != nil {
+		return nil, err
+	}
+	for index, name := range names {
+		text, isSegment := strings.CutSuffix(name.Name(), segmentSuffix)
+		if number, err := strconv.ParseUint(text, 16, 64); isSegment && err == nil {
+			isLast := index+1 == len(names) || !strings.HasSuffix(names[index+1].Name(), segmentSuffix)
+			if err := s.loadSegment(number, isLast); err != nil {
+				s.Close()
+				return nil, err
+			}
+		}
+	}
+	return s, nil
+}
+
+// loadSegment removes a torn end. It reads only the start of a segment that has a successor.
+func (s *Spool) loadSegment(number uint64, isLast bool) error {
+	info, err := s.files.Stat(s.getPath(number))
+	if err != nil {
+		return err
+	}
+	loaded, isEmpty := &segment{number: number, size: info.Size()}, true
+	for position := (Position{number, 0}); position.Offset < info.Size(); {
+		entries, err := s.readEntries(position, info.Size())
+		if errors.Is(err, ErrDamaged) {
+			break
+		} else if err != nil {
+			return err
+		}
+		if isEmpty && len(s.segments) > 0 {
+			s.getLast().lastTxid = entries[0].State.Base.Txid
+		}
+		for _, entry := range entries {
+			if position, isEmpty = entry.End, false; entry.Kind != Part {
+				loaded.size, loaded.lastTxid, s.state = entry.End.Offset, entry.State.Base.Txid, entry.State
+			}
+		}
+		if !isLast && position.Offset < info.Size() {
+			// If no successor is usable, the next State is too old for its page hashes, which starts a download.
+			loaded.size = info.Size()
+			break
+		}
+	}
+	if isEmpty {
+		return s.files.Remove(s.getPath(number))
+	}
+	s.segments = append(s.segments, loaded)
+	s.budget.usedBytes.Add(loaded.size)
+	return s.truncateLast()
+}
+
+// Close returns the spool's size to the Budget. It does not write buffered entries.
+func (s *Spool) Close() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, closed := range s.segments {
+		s.budget.usedBytes.Add(-closed.size)
+	}
+	s.segments = nil
+}
+
+func (s *Spool) getPath(number uint64) string {
+	return filepath.Join(s.directory, fmt.Sprintf("%016x%s", number, segmentSuffix))
+}
+
+func (s *Spool) getLast() *segment { return s.segments[len(s.segments)-1] }
+
+func (s *Spool) useFile(number uint64, flag int, use func(vfs.File) error) error {
+	file, err := s.files.OpenFile(s.getPath(number), flag)
+	if err != nil {
+		return err
+	}
+	return errors.Join(use(file), file.Close())
+}
+
+func (s *Spool) truncateLast() error {
+	return s.useFile(s.getLast().number, os.O_WRONLY, func(file vfs.File) error { return file.Truncate(s.getLast().size) })
+}
+
+// GetState returns the State of the last entry, and false if the spool is empty.
+func (s *Spool) GetState() (_ State, isPresent bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.state, len(s.segments) > 0
+}
+
+// Reset replaces every entry by state.
+func (s *Spool) Reset(state State) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.buffer, s.partBytes, s.hasOpenParts = nil, 0, false
+	for len(s.segments) > 0 {
+		if err := s.removeFirst(); err != nil {
+			return err
+		}
+	}
+	s.state, s.isPublished = state, true
+	return s.addSegment()
+}
+
+func (s *Spool) removeFirst() error {
+	if err := s.files.Remove(s.getPath(s.segments[0].number)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	s.budget.usedBytes.Add(-s.segments[0].size)
+	s.segments = s.segments[1:]
+	return nil
+}
+
+func (s *Spool) addSegment() error {
+	added := &segment{number: 1, lastTxid: s.state.Base.Txid}
+	if len(s.segments) > 0 {
+		added.number = s.getLast().number + 1
+	}
+	content := appendEntry(segmentFormat.EncodeHeader(), Entry{Header: Header{Base: s.state.Base, State: s.state}})
+	if err := vfs.WriteFile(s.files, s.getPath(added.number), content); err != nil {
+		return err
+	}
+	added.size = int64(len(content))
+	s.segments, s.isDirectorySynced = append(s.segments, added), false
+	s.budget.usedBytes.Add(added.size)
+	return nil
+}
+
+// Append copies entry to a buffer. The writer calls Flush before the first Part of a transaction.
+// It returns the size of the buffer.
+func (s *Spool) Append(entry Entry) (bufferedBytes int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.hasOpenParts = entry.Kind == Part; !s.hasOpenParts {
+		s.state = entry.State
+	}
+	s.isPublished = s.isPublished && entry.Kind == StateOnly
+	s.buffer = appendEntry(s.buffer, entry)
+	return len(s.buffer)
+}
+
+// DiscardParts removes the Part entries that have no Commit.
+func (s *Spool) DiscardParts() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.hasOpenParts {
+		return nil
+	}
+	s.buffer, s.partBytes, s.hasOpenParts = nil, 0, false
+	return s.truncateLast()
+}
+
+// Flush writes the buffer, and reports whether the reader has new entries. After an error it may be repeated.
+func (s *Spool) Flush() (hasAdded bool, _ error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.buffer) == 0 {
+		return false, nil
+	}
+	last := s.getLast()
+	if err := s.useFile(last.number, os.O_WRONLY, func(file vfs.File) error {
+		_, err := file.WriteAt(s.buffer, last.size+s.partBytes)
+		return err
+	}); err != nil {
+		return false, err
+	}
+	if s.partBytes, s.buffer = s.partBytes+int64(len(s.buffer)), s.buffer[:0]; s.hasOpenParts {
+		return false, nil
+	}
+	s.budget.usedBytes.Add(s.partBytes)
+	last.size, last.lastTxid, last.isSynced, s.partBytes = last.size+s.partBytes, s.state.Base.Txid, false, 0
+	if last.size < segmentBytes {
+		return true, nil
+	}
+	return true, s.addSegment()
+}
+
+// ReleaseBuffer frees the memory that an idle spool does not need.
+func (s *Spool) ReleaseBuffer() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.buffer) == 0 {
+		s.buffer = nil
+	}
+}
+
+// Sync makes the flushed entries durable, unless they are published. Only the writer calls it.
+func (s *Spool) Sync() error {
+	s.mutex.Lock()
+	var unsynced []*segment
+	for _, candidate := range s.segments {
+		if !candidate.isSynced {
+			unsynced = append(unsynced, candidate)
+		}
+	}
+	lastNumber, isDirectorySynced, isPublished := s.getLast().number, s.isDirectorySynced, s.isPublished
+	s.mutex.Unlock()
+	if isPublished {
+		return nil
+	}
+	for _, next := range unsynced {
+		// The reader removes a segment that is published.
+		if err := s.useFile(next.number, os.O_WRONLY, vfs.File.SyncData); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	if !isDirectorySynced {
+		if err := s.files.Sync(s.directory); err != nil {
+			return err
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, synced := range unsynced {
+		synced.isSynced = true
+	}
+	s.isDirectorySynced = lastNumber == s.getLast().number
+	return nil
+}
+
+// IsFull reports whether the Budget is used up. A spool that holds nothing unpublished is never full,
+// so that one database's backlog does not stop the others.
+func (s *Spool) IsFull() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return !s.isPublished && s.budget.usedBytes.Load() >= s.budget.LimitBytes
+}
+
+// IsPublished reports whether Release has covered every entry.
+func (s *Spool) IsPublished() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.isPublished || len(s.segments) == 0
+}
+
+// CountBytesAfter returns the size of the entries after position, the buffered ones included.
+func (s *Spool) CountBytesAfter(position Position) (byteCount int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, counted := range s.segments {
+		if counted.number == position.Segment {
+			byteCount += counted.size - position.Offset
+		} else if counted.number > position.Segment {
+			byteCount += counted.size
+		}
+	}
+	return byteCount + int64(len(s.buffer)) + s.partBytes
+}
+
+// FindSegment returns the start of the first segment that may have an entry whose Base has txid.
+func (s *Spool) FindSegment(txid chain.Txid) Position {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, candidate := range s.segments {
+		if candidate.lastTxid >= txid {
+			return Position{Segment: candidate.number}
+		}
+	}
+	return Position{Segment: s.getLast().number}
+}
+
+// Read returns some of the flushed entries after position, or none at the end.
+func (s *Spool) Read(position Position) ([]Entry, error) {
+	s.mutex.Lock()
+	var size int64
+	for _, candidate := range s.segments {
+		if candidate.number > position.Segment {
+			position = Position{Segment: candidate.number}
+		}
+		if candidate.number == position.Segment && position.Offset < candidate.size {
+			size = candidate.size
+			break
+		}
+	}
+	s.mutex.Unlock()
+	if size == 0 {
+		return nil, nil
+	}
+	return s.readEntries(position, size)
+}
+
+// readEntries returns at least one entry of a segment of size bytes.
+func (s *Spool) readEntries(position Position, size int64) (entries []Entry, _ error) {
+	data := make([]byte, min(size-position.Offset, readBytes))
+	err := s.useFile(position.Segment, os.O_RDONLY, func(file vfs.File) error {
+		_, err := file.ReadAt(data, position.Offset)
+		return err
+	})
+	if errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	} else if err != nil {
+		return nil, err
+	}
+	if position.Offset == 0 {
+		if err := segmentFormat.CheckHeader(data); errors.Is(err, chain.ErrUnsupportedVersion) {
+			return nil, fmt.Errorf("%s: %w", s.getPath(position.Segment), err)
+		} else if err != nil {
+			return nil, fmt.Errorf("%w: %s: %w", ErrDamaged, s.getPath(position.Segment), err)
+		}
+		data, position.Offset = data[chain.FormatHeaderSize:], chain.FormatHeaderSize
+	}
+	for entry, entrySize := decodeEntry(data); entrySize > 0; entry, entrySize = decodeEntry(data) {
+		data, position.Offset = data[entrySize:], position.Offset+int64(entrySize)
+		entry.End = position
+		entries = append(entries, entry)
+	}
+	if len(entries) == 0 {
+		return nil, fmt.Errorf("%w: %s has no valid entry at offset %d", ErrDamaged, s.getPath(position.Segment), position.Offset)
+	}
+	return entries, nil
+}
+
+// Release removes the segments that are delivered through position, and published through txid.
+// Only the reader calls it. It returns position, or an equivalent one.
+func (s *Spool) Release(position Position, txid chain.Txid) (Position, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isCovered := func(candidate *segment) bool {
+		return candidate.lastTxid <= txid && !position.IsBefore(Position{candidate.number, candidate.size})
+	}
+	if isCovered(s.getLast()) && len(s.buffer) == 0 && !s.hasOpenParts && s.partBytes == 0 {
+		if s.isPublished = true; s.getLast().size > idleSegmentBytes {
+			if err := s.addSegment(); err != nil {
+				return position, err
+			}
+			position = Position{s.getLast().number, s.getLast().size}
+		}
+	}
+	for len(s.segments) > 1 && isCovered(s.segments[0]) {
+		if err := s.removeFirst(); err != nil {
+			return position, err
+		}
+	}
+	return position, nil
+}

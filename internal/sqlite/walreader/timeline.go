@@ -1,0 +1,161 @@
+package walreader
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"bilberry.dev/bilberry/internal/format/wal"
+)
+
+// Beyond exactObservationCount unread observations, each covers up to mergedInterval. That bounds their memory.
+const (
+	exactObservationCount = 4096
+	mergedInterval        = 250 * time.Millisecond
+)
+
+// Activity is the result of Reader.Poll.
+type Activity int
+
+// The values ascend in urgency.
+const (
+	Idle Activity = iota
+	// Committed means that there are new commits, which the reader's lock protects.
+	Committed
+	// Blocking means that the application may be waiting for the reader to change its locks.
+	Blocking
+)
+
+// observation says that the commits through header were made after notBefore, and at or before notAfter.
+type observation struct {
+	header              wal.IndexHeader
+	notBefore, notAfter time.Time
+}
+
+// timeline records when the wal-index changed, so that a commit's time does not depend on when it is read.
+// It is the only state of a Reader that other goroutines use.
+type timeline struct {
+	mutex sync.Mutex
+	// index is nil without a live wal-index.
+	index   *sharedIndex
+	raw     rawIndexState
+	state   wal.IndexState
+	isValid bool
+	// header is the last valid one.
+	header wal.IndexHeader
+	// changeTime is when header was first read.
+	changeTime time.Time
+	// hasFullCheckpoint is set by a checkpoint that kept up with the commits, which no reader of the application held back.
+	hasFullCheckpoint bool
+	// observations cover every unread commit that was made before pollTime.
+	observations []observation
+	pollTime     time.Time
+	// isSettled is false while the reader handles an event, and may watch another WAL than the application writes.
+	isSettled bool
+	// isResyncing holds the watermark at heldWatermark.
+	isResyncing   bool
+	heldWatermark time.Time
+	// isUrgent makes a commit count as Blocking.
+	isUrgent bool
+}
+
+// pollLocked reads the wal-index. The caller has delivered the inotify events since start.
+func (t *timeline) pollLocked(start time.Time, source *subscription) (activity Activity) {
+	if t.index != nil {
+		var raw rawIndexState
+		if t.index.readRaw(&raw); raw != t.raw {
+			previous := t.state
+			t.raw = raw
+			t.state, t.isValid = raw.decode()
+			if activity = Committed; t.isUrgent || t.state.BackfillCount != previous.BackfillCount ||
+				t.state.AttemptedBackfillCount != previous.AttemptedBackfillCount {
+				activity = Blocking
+			}
+			if t.isValid {
+				t.hasFullCheckpoint = t.hasFullCheckpoint ||
+					t.state.AttemptedBackfillCount > max(previous.AttemptedBackfillCount, max(t.header.MaxFrame, 1)-1)
+				t.observeLocked(t.state.IndexHeader)
+			}
+		}
+		if !t.isValid {
+			return activity
+		}
+	}
+	if t.isSettled && !source.isPending.Load() && start.After(t.pollTime) {
+		t.pollTime = start
+	}
+	return activity
+}
+
+func (t *timeline) observeLocked(header wal.IndexHeader) {
+	if header == t.header {
+		return
+	}
+	added := observation{header, t.pollTime, time.Now()}
+	// A recovery has removed commits, and others will take their frames.
+	for index, earlier := range slices.Backward(t.observations) {
+		if earlier.header.Salt != header.Salt || earlier.header.MaxFrame <= header.MaxFrame {
+			break
+		}
+		added.notBefore, t.observations = earlier.notBefore, t.observations[:index]
+	}
+	if count := len(t.observations); count > exactObservationCount {
+		if last := t.observations[count-1]; added.notAfter.Sub(last.notBefore) < mergedInterval {
+			added.notBefore, t.observations = last.notBefore, t.observations[:count-1]
+		}
+	}
+	t.header, t.changeTime, t.observations = header, added.notAfter, append(t.observations, added)
+}
+
+// findInterval returns the interval of the commit that ends at frame, and drops the earlier observations.
+func (t *timeline) findInterval(salt uint64, frame uint32) (notBefore, notAfter time.Time, isFound bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for index, candidate := range t.observations {
+		if candidate.header.Salt == salt && candidate.header.MaxFrame >= frame {
+			t.observations = t.observations[index:]
+			return candidate.notBefore, candidate.notAfter, true
+		}
+	}
+	return notBefore, notAfter, false
+}
+
+// dropThrough removes the observations up to that of head, whose commits are all read.
+func (t *timeline) dropThrough(head wal.IndexHeader) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	index := slices.IndexFunc(t.observations, func(candidate observation) bool { return candidate.header == head })
+	if t.observations = t.observations[index+1:]; len(t.observations) == 0 {
+		t.observations = nil
+	}
+}
+
+func (t *timeline) getWatermarkLocked() time.Time {
+	switch {
+	case t.isResyncing:
+		return t.heldWatermark
+	case len(t.observations) > 0:
+		return t.observations[0].notBefore
+	}
+	return t.pollTime
+}
+
+func (t *timeline) update(change func()) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	change()
+}
+
+// Poll notes the time of new commits. The caller has called Watcher.ReadEvents since start. It is safe for concurrent use.
+func (r *Reader) Poll(start time.Time) Activity {
+	r.timeline.mutex.Lock()
+	defer r.timeline.mutex.Unlock()
+	return r.timeline.pollLocked(start, r.events)
+}
+
+// GetWatermark returns a time such that every earlier commit has passed Advance. It is safe for concurrent use.
+func (r *Reader) GetWatermark() time.Time {
+	r.timeline.mutex.Lock()
+	defer r.timeline.mutex.Unlock()
+	return r.timeline.getWatermarkLocked()
+}

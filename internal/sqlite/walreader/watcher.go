@@ -1,0 +1,272 @@
+package walreader
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	walSuffix   = "-wal"
+	indexSuffix = "-shm"
+
+	appearanceMask = unix.IN_CREATE | unix.IN_MOVED_TO
+	directoryMask  = appearanceMask | unix.IN_DELETE | unix.IN_MOVED_FROM | unix.IN_MOVE_SELF | unix.IN_ONLYDIR
+)
+
+// fileEvents summarises the inotify events of one database.
+type fileEvents struct {
+	// walEpoch increases whenever the -wal file appears or disappears.
+	walEpoch uint64
+	hasWAL   bool
+	// modificationCount counts writes to the database file. The kernel merges consecutive ones.
+	modificationCount uint64
+	// isModified is set by a write to the database file while no lock protected the frames behind it.
+	isModified bool
+	// isReplaced is set once the database's name has been removed or bound again, or events were lost.
+	isReplaced bool
+}
+
+// subscription receives the events of one database. The Watcher's mutex guards it.
+type subscription struct {
+	fileEvents
+	path                          string
+	directoryWatch, databaseWatch int32
+	// walWatch is 0 unless writes to the WAL are watched, which they are while it has no live wal-index.
+	walWatch int32
+	// expectsCheckpoints is set while the reader's locks protect the current WAL.
+	expectsCheckpoints bool
+	// isPending is set by an event that the reader must handle before its watermark may advance.
+	isPending atomic.Bool
+	wake      func()
+}
+
+type directoryEntry struct {
+	watch int32
+	name  string
+}
+
+// Watcher follows the lifecycle of databases and their WALs with one inotify instance.
+// A commit raises no event, since it only stores to mapped memory.
+type Watcher struct {
+	file       *os.File
+	connection syscall.RawConn
+	descriptor int
+
+	mutex   sync.Mutex
+	buffer  []byte
+	byName  map[directoryEntry]*subscription
+	byWatch map[int32]*subscription
+	// listedWatch is the directory whose changes go to onListingChange.
+	listedWatch     int32
+	onListingChange func(name string)
+	err             error
+}
+
+// NewWatcher returns a Watcher without directories.
+func NewWatcher() (*Watcher, error) {
+	descriptor, err := unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC)
+	if err != nil {
+		return nil, fmt.Errorf("create an inotify instance (see the sysctl fs.inotify.max_user_instances): %w", err)
+	}
+	watcher := &Watcher{
+		file: os.NewFile(uintptr(descriptor), "inotify"), descriptor: descriptor, buffer: make([]byte, 64<<10),
+		byName: map[directoryEntry]*subscription{}, byWatch: map[int32]*subscription{},
+	}
+	watcher.connection, err = watcher.file.SyscallConn()
+	return watcher, err
+}
+
+// Run delivers events until Close, or until a watched directory is removed or renamed.
+func (w *Watcher) Run() error {
+	var err error
+	_ = w.connection.Read(func(uintptr) bool { // It fails only after Close.
+		err = w.ReadEvents()
+		return err != nil
+	})
+	return err
+}
+
+// Close ends Run. Every Reader must be closed first.
+func (w *Watcher) Close() error { return w.file.Close() }
+
+// WatchListing calls onChange with the name of each file that appears in directory, and with "" if events were lost.
+// onChange must not block.
+func (w *Watcher) WatchListing(directory string, onChange func(name string)) (err error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.onListingChange = onChange
+	w.listedWatch, err = w.addWatch(directory, directoryMask)
+	return err
+}
+
+func (w *Watcher) addWatch(path string, mask uint32) (int32, error) {
+	watch, err := unix.InotifyAddWatch(w.descriptor, path, mask)
+	if errors.Is(err, unix.ENOSPC) {
+		return 0, fmt.Errorf("cannot watch %s: raise the sysctl fs.inotify.max_user_watches", path)
+	} else if err != nil {
+		return 0, &fs.PathError{Op: "watch", Path: path, Err: err}
+	}
+	return int32(watch), nil
+}
+
+func (w *Watcher) removeWatch(watch *int32) {
+	if *watch != 0 {
+		_, _ = unix.InotifyRmWatch(w.descriptor, uint32(*watch)) // The kernel removes the watch of a deleted file.
+		delete(w.byWatch, *watch)
+		*watch = 0
+	}
+}
+
+func (w *Watcher) subscribe(path string, wake func()) (_ *subscription, err error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	added := &subscription{path: path, wake: wake}
+	if added.directoryWatch, err = w.addWatch(filepath.Dir(path), directoryMask); err != nil {
+		return nil, err
+	}
+	if err = w.readEventsLocked(); err != nil {
+		return nil, err
+	}
+	if added.databaseWatch, err = w.addWatch(path, unix.IN_MODIFY); err != nil {
+		return nil, err
+	}
+	if other := w.byWatch[added.databaseWatch]; other != nil {
+		return nil, newRefusal("it is the same file as %s, which is followed already; remove one of the two names", other.path)
+	}
+	_, err = os.Lstat(path + walSuffix)
+	added.hasWAL = err == nil
+	added.isPending.Store(true)
+	w.byName[directoryEntry{added.directoryWatch, filepath.Base(path)}] = added
+	w.byWatch[added.databaseWatch] = added
+	return added, nil
+}
+
+func (w *Watcher) unsubscribe(removed *subscription) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.removeWatch(&removed.databaseWatch)
+	w.removeWatch(&removed.walWatch)
+	delete(w.byName, directoryEntry{removed.directoryWatch, filepath.Base(removed.path)})
+}
+
+// update delivers the queued events, and then calls change under the mutex.
+func (w *Watcher) update(change func()) error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	err := w.readEventsLocked()
+	change()
+	return err
+}
+
+// watchWAL starts or stops the events for writes to the WAL of target.
+func (w *Watcher) watchWAL(target *subscription, isWatched bool) (err error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.removeWatch(&target.walWatch); !isWatched {
+		return nil
+	}
+	if target.walWatch, err = w.addWatch(target.path+walSuffix, unix.IN_MODIFY|unix.IN_OPEN); err == nil {
+		w.byWatch[target.walWatch] = target
+	}
+	return err
+}
+
+// ReadEvents delivers every event that was queued before the call.
+func (w *Watcher) ReadEvents() error { return w.update(func() {}) }
+
+func (w *Watcher) readEventsLocked() error {
+	for w.err == nil {
+		size, err := unix.Read(w.descriptor, w.buffer)
+		if errors.Is(err, unix.EAGAIN) {
+			break
+		} else if err != nil {
+			w.err = fmt.Errorf("read inotify events: %w", err)
+		}
+		for events := w.buffer[:max(size, 0)]; len(events) > 0; {
+			order := binary.NativeEndian
+			end := unix.SizeofInotifyEvent + int(order.Uint32(events[12:]))
+			name := bytes.TrimRight(events[unix.SizeofInotifyEvent:end], "\x00")
+			w.deliverEvent(int32(order.Uint32(events)), order.Uint32(events[4:]), string(name))
+			events = events[end:]
+		}
+	}
+	return w.err
+}
+
+func (w *Watcher) deliverEvent(watch int32, mask uint32, name string) {
+	switch target := w.byWatch[watch]; {
+	case mask&unix.IN_Q_OVERFLOW != 0:
+		for _, target := range w.byName {
+			target.isReplaced = true
+			target.setPending()
+		}
+		if w.onListingChange != nil {
+			w.onListingChange("")
+		}
+	case target != nil && watch == target.walWatch:
+		target.setPending()
+	case target != nil && mask&unix.IN_MODIFY != 0:
+		target.modificationCount++
+		if !target.expectsCheckpoints {
+			target.isModified = true
+			target.setPending()
+		}
+	case name != "":
+		w.deliverNameEvent(watch, mask&appearanceMask != 0, name)
+	case mask&(unix.IN_MOVE_SELF|unix.IN_IGNORED) != 0:
+		w.deliverDirectoryLoss(watch)
+	}
+}
+
+func (w *Watcher) deliverDirectoryLoss(watch int32) {
+	if watch == w.listedWatch {
+		w.err = errors.New("the directory of the databases was removed, renamed or unmounted")
+	}
+	for entry, target := range w.byName {
+		if entry.watch == watch {
+			target.isReplaced = true
+			target.setPending()
+		}
+	}
+}
+
+func (w *Watcher) deliverNameEvent(watch int32, hasAppeared bool, name string) {
+	if target := w.byName[directoryEntry{watch, name}]; target != nil {
+		target.isReplaced = true
+		target.setPending()
+	}
+	if base, isWAL := strings.CutSuffix(name, walSuffix); isWAL {
+		if target := w.byName[directoryEntry{watch, base}]; target != nil {
+			target.walEpoch++
+			target.hasWAL, target.expectsCheckpoints = hasAppeared, false
+			target.setPending()
+		}
+	}
+	if hasAppeared && watch == w.listedWatch && !IsSidecar(name) {
+		w.onListingChange(name)
+	}
+}
+
+func (s *subscription) setPending() {
+	s.isPending.Store(true)
+	s.wake()
+}
+
+// IsSidecar reports whether name is that of a file which SQLite keeps beside a database.
+func IsSidecar(name string) bool {
+	return slices.ContainsFunc([]string{walSuffix, indexSuffix, "-journal"}, func(suffix string) bool {
+		return strings.HasSuffix(name, suffix)
+	})
+}
