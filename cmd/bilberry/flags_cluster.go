@@ -60,6 +60,19 @@ func readDevCluster(flagName, variableName string) (devcluster.Info, error) {
 
 // connectCluster returns a client for the cluster that the flags, the environment or the dev directory name.
 func connectCluster(command *cobra.Command) (*client.Client, error) {
+	nodes, err := connectNodes(command, true)
+	if err != nil {
+		return nil, err
+	}
+	// Any node of a dev cluster may have been stopped.
+	for len(nodes) > 1 && !isNodeReady(command.Context(), nodes[0]) {
+		nodes = nodes[1:]
+	}
+	return nodes[0], nil
+}
+
+// connectNodes returns one client, or one for each node of the dev cluster.
+func connectNodes(command *cobra.Command, pollsOperations bool) (nodes []*client.Client, _ error) {
 	nodeURLs, token, err := findCluster(command)
 	if err != nil {
 		return nil, err
@@ -68,12 +81,11 @@ func connectCluster(command *cobra.Command) (*client.Client, error) {
 	if err != nil {
 		return nil, markUsageError(err)
 	}
-	options := client.Options{Transport: client.NewTransport(tlsConfig), PollOperations: true}
-	// Any node of a dev cluster may have been stopped.
-	for len(nodeURLs) > 1 && !isNodeReady(command.Context(), client.New(nodeURLs[0], token, options)) {
-		nodeURLs = nodeURLs[1:]
+	options := client.Options{Transport: client.NewTransport(tlsConfig), PollOperations: pollsOperations}
+	for _, nodeURL := range nodeURLs {
+		nodes = append(nodes, client.New(nodeURL, token, options))
 	}
-	return client.New(nodeURLs[0], token, options), nil
+	return nodes, nil
 }
 
 func isNodeReady(ctx context.Context, node *client.Client) bool {

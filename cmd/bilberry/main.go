@@ -25,7 +25,7 @@ func newRootCommand() *cobra.Command {
 	}
 	root.PersistentFlags().Bool("json", false, "print results and errors as JSON")
 	root.AddCommand(
-		newBenchCommand(), newCheckCommand(), newClusterCommand(), newDevCommand(), newDoctorCommand(), newEmulatorCommand(),
+		newAgentCommand(), newBenchCommand(), newCheckCommand(), newClusterCommand(), newDevCommand(), newDoctorCommand(), newEmulatorCommand(),
 		newInspectCommand(), newNodeCommand(), newRestoreCommand(), newSQLCommand(), newStoreCommand(), newTenantCommand(),
 		newTokenCommand(), newVerifyCommand(), newVersionCommand(),
 	)

@@ -1,12 +1,9 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
-	"net/http"
 	"strconv"
 	"strings"
 	"time"
@@ -90,9 +87,9 @@ func (f mirrorFlags) runMirror(command *cobra.Command) error {
 		return err
 	}
 	if f.listen != "" {
-		server, err := serveMirrorMetrics(command.Context(), f.listen, running)
+		server, err := serveMetrics(command.Context(), f.listen, metrics.NewMirrorHandler(running.GetStatus))
 		if err != nil {
-			return newUsageError("--listen: %w", err)
+			return err
 		}
 		defer server.Close()
 	}
@@ -139,15 +136,4 @@ func findMirrorFailure(report mirror.Report) error {
 		return failure.Errorf(failure.Conflict, "the source has lost the latest manifest of %s, which the mirror keeps; check the URL of --store", formatCount(count, "tenant"))
 	}
 	return nil
-}
-
-// serveMirrorMetrics shows no tenant names, so it needs no token.
-func serveMirrorMetrics(ctx context.Context, address string, running *mirror.Mirror) (*http.Server, error) {
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	server := &http.Server{Handler: metrics.NewMirrorHandler(running.GetStatus), ReadHeaderTimeout: 10 * time.Second}
-	go func() { _ = server.Serve(listener) }() // It returns when the server is closed.
-	return server, nil
 }

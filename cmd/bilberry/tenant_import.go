@@ -26,17 +26,25 @@ func newTenantImportCommand() *cobra.Command {
 		Long: `Create a tenant from a SQLite file that no process is writing, or from a SQL dump. FILE may be - for standard input.
 
 An input that would not fully work is refused with the cause, and nothing is created. The result
-lists how the tenant behaves differently from stock SQLite.`,
+lists how the tenant behaves differently from stock SQLite.
+
+With --follow, FILE is a database in WAL mode that stays in use. The command copies it, and then delivers each
+commit to a read-only tenant until "tenant cutover" makes that writable. After an interruption it resumes.`,
 		Example: `  bilberry tenant import shop shop.db --dry-run
   bilberry tenant import shop shop.db
+  bilberry tenant import shop shop.db --follow
   sqlite3 shop.db .dump | bilberry tenant import shop -`,
 		Args: checkArgumentCount,
 	}
 	isDryRun := command.Flags().Bool("dry-run", false, "upload and check the input, but create nothing")
 	allowed := command.Flags().StringSlice("allow", nil,
 		"accept a `SIGN` of lost data: empty, unterminated, invalid_utf8, new_rowids or missing_wal")
+	follow := addFollowFlags(command)
 	return bindClusterAction(command, func(ctx context.Context, cluster *client.Client, arguments []string) (commandOutput, error) {
 		name, path := arguments[0], arguments[1]
+		if follow.isSet || follow.spoolDirectory != "" {
+			return follow.followFile(ctx, command, name, path)
+		}
 		allowList := strings.Join(*allowed, ",")
 		overrides, err := adminapi.ParseImportOverrides(allowList)
 		if err != nil {

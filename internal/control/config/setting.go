@@ -95,7 +95,7 @@ func (s setting) assignText(text string) error {
 		*target, err = strconv.Atoi(text)
 	case *int64:
 		expected = "a size such as 4GiB, 500MB or 65536"
-		*target, err = parseByteCount(text)
+		*target, err = ParseByteCount(text)
 	case *time.Duration:
 		parse := timestamp.ParseDuration
 		if s.key == "retention" {
@@ -114,7 +114,8 @@ func (s setting) assignText(text string) error {
 	return nil
 }
 
-func parseByteCount(text string) (int64, error) {
+// ParseByteCount reads a size such as 500MB or 1GiB.
+func ParseByteCount(text string) (int64, error) {
 	byteCount, err := humanize.ParseBytes(text)
 	if err != nil {
 		return 0, err

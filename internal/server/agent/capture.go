@@ -123,12 +123,13 @@ func (c *capture) runStep() (delay time.Duration, err error) {
 	if err == nil {
 		delay, err = c.handleCheckpoint(delay)
 	}
-	if errors.Is(err, errSpoolFull) {
+	switch {
+	case errors.Is(err, errSpoolFull):
 		return spoolRetryDelay, c.limitWAL(err)
-	} else if errors.Is(err, walreader.ErrBusy) {
+	case errors.Is(err, walreader.ErrBusy):
 		c.busyDelay = min(max(2*c.busyDelay, minBusyDelay), maxBusyDelay)
 		return c.busyDelay, nil
-	} else if err != nil {
+	case err != nil:
 		return 0, err
 	}
 	c.busyDelay = 0

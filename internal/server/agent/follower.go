@@ -48,6 +48,7 @@ type follower struct {
 	logger                *slog.Logger
 	// endsOnRefusal makes run return an error that needs an operator, instead of logging it and trying again.
 	endsOnRefusal bool
+	hasRegistered bool
 
 	spool  *spool.Spool
 	hashes pageHashes
@@ -120,6 +121,9 @@ func (f *follower) run(ctx context.Context) error {
 	for {
 		attemptTime := time.Now()
 		err := f.followFile(ctx)
+		if errors.Is(err, errCutOver) {
+			err = errors.Join(err, f.agent.options.FS.RemoveAll(f.directory))
+		}
 		if time.Since(attemptTime) > maxRefusalRetryDelay {
 			retries.Reset()
 		}
@@ -129,9 +133,13 @@ func (f *follower) run(ctx context.Context) error {
 			return nil
 		case errors.Is(err, errRemoved) && !f.endsOnRefusal:
 			return f.removeSpool()
+		case f.endsOnRefusal && f.hasStaleBinding(err):
+			if err = f.agent.options.FS.RemoveAll(f.directory); err != nil {
+				return err
+			}
 		case f.endsOnRefusal && (isRefusal(err) || errors.Is(err, errRemoved) || errors.Is(err, fs.ErrPermission)):
 			return err
-		case errors.Is(err, errCutOver) && f.isFenced():
+		case errors.Is(err, errCutOver):
 			f.logger.Info("the tenant was cut over, and the file is read-only")
 			f.updateStatus(func() { f.isCutOver, f.startProblem = true, "" })
 			delay = math.MaxInt64
@@ -146,6 +154,13 @@ func (f *follower) run(ctx context.Context) error {
 		}
 		f.updateStatus(func() { f.isCutOver = false })
 	}
+}
+
+// hasStaleBinding reports whether err refuses the session of an earlier run, which a new import replaces.
+func (f *follower) hasStaleBinding(err error) bool {
+	code, stored := failure.CodeOf(err), f.getBinding()
+	return !f.hasRegistered && !stored.Session.IsCopying() && stored.FenceAttempt == "" &&
+		(code == failure.SourceFenced || code == failure.TenantNotFound)
 }
 
 func (f *follower) removeSpool() error {
@@ -247,6 +262,8 @@ func (f *follower) inspectFile(ctx context.Context) (pageSize int, isFenced bool
 	} else if err != nil {
 		return 0, false, err
 	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
 	for retries := newBackoff(maxBusyDelay); ; {
 		if _, err = reader.Refresh(); !errors.Is(err, walreader.ErrBusy) || !contextutil.Sleep(ctx, retries.NextBackOff()) {
 			return reader.PageSize(), reader.GetCursor().IsFenced, errors.Join(err, reader.Close())
@@ -255,9 +272,7 @@ func (f *follower) inspectFile(ctx context.Context) (pageSize int, isFenced bool
 }
 
 func (f *follower) isFenced() bool {
-	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
-	defer cancel()
-	_, isFenced, err := f.inspectFile(ctx)
+	_, isFenced, err := f.inspectFile(context.Background())
 	return err == nil && isFenced
 }
 

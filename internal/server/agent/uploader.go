@@ -153,7 +153,7 @@ func (u *uploader) register(ctx context.Context) error {
 	} else if state.Cutover.Step == sourceapi.StepDone {
 		return errCutOver
 	}
-	u.updateStatus(func() { u.isConnected, u.backupTxid = false, 0 })
+	u.updateStatus(func() { u.isConnected, u.hasRegistered, u.backupTxid = false, true, 0 })
 	return u.acceptState(state, u.delivered)
 }
 

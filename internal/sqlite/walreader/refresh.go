@@ -232,12 +232,13 @@ func (r *Reader) refreshLive(start time.Time, events fileEvents, isObsolete bool
 		r.log.isFinal = !isLive || events.isReplaced
 	}
 	state, err := r.observeIndex(start)
-	if err != nil && r.log.isFinal {
+	switch {
+	case err != nil && r.log.isFinal:
 		r.head = wal.IndexHeader{}
 		return nil
-	} else if err != nil {
+	case err != nil:
 		return err
-	} else if r.index.readerSlot == 0 && state.IndexHeader == r.head && state.BackfillCount == state.MaxFrame && r.discontinuity == "" {
+	case r.index.readerSlot == 0 && state.IndexHeader == r.head && state.BackfillCount == state.MaxFrame && r.discontinuity == "":
 		return nil
 	}
 	head, err := r.lockHead(start)

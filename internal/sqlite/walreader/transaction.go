@@ -49,7 +49,7 @@ func (r *Reader) ReadTransaction() (*Transaction, error) {
 	for page := r.cursor.PageCount; page < cursor.PageCount; page++ {
 		next.Pages = append(next.Pages, page+1)
 	}
-	isFound := false
+	var isFound bool
 	if next.NotBefore, next.NotAfter, isFound = r.timeline.findInterval(cursor.Salt, cursor.Frame); !isFound {
 		return nil, ErrBusy // A recovery has removed the commit.
 	}

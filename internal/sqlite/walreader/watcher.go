@@ -101,8 +101,8 @@ func (w *Watcher) Run() error {
 // Close ends Run. Every Reader must be closed first.
 func (w *Watcher) Close() error { return w.file.Close() }
 
-// WatchListing calls onChange with the name of each file that appears in directory, and with "" if events were lost.
-// onChange must not block.
+// WatchListing calls onChange with the name of each file that appears in directory, or gets a WAL while it has no
+// Reader, and with "" if events were lost. onChange must not block.
 func (w *Watcher) WatchListing(directory string, onChange func(name string)) (err error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -252,6 +252,8 @@ func (w *Watcher) deliverNameEvent(watch int32, hasAppeared bool, name string) {
 			target.walEpoch++
 			target.hasWAL, target.expectsCheckpoints = hasAppeared, false
 			target.setPending()
+		} else {
+			name = base // A database that was refused may have entered WAL mode.
 		}
 	}
 	if hasAppeared && watch == w.listedWatch && !IsSidecar(name) {
