@@ -29,7 +29,7 @@ var nodeRoutePattern = regexp.MustCompile(`^/(console|db|v1)(/|$)`)
 // token, because other users of the machine can read a process's arguments.
 func addClusterFlags(command *cobra.Command) {
 	command.Flags().String("url", "", "`URL` of any node (default: $BILBERRY_URL, or the dev cluster)")
-	command.Flags().String("token-file", "", "`FILE` that holds the token (default: the token in $BILBERRY_TOKEN)")
+	command.Flags().String("token-file", "", "`FILE` that holds the token (default: $BILBERRY_TOKEN_FILE, or the token in $BILBERRY_TOKEN)")
 	command.Flags().String("ca-file", "", "PEM `FILE` of trusted certificates (default: $BILBERRY_TLS_CA_FILE, or the system's)")
 	command.Flags().Bool("allow-plaintext", false, "allow an http:// URL beyond loopback")
 	setFlagCompletions(command, "url")
@@ -120,7 +120,11 @@ func findCluster(command *cobra.Command) (nodeURLs []string, token string, err e
 func readToken(command *cobra.Command) (string, error) {
 	path := command.Flag("token-file").Value.String()
 	if path == "" {
-		return parseToken("BILBERRY_TOKEN", os.Getenv("BILBERRY_TOKEN"))
+		text, err := config.ReadSecretVariable("BILBERRY_TOKEN")
+		if err != nil {
+			return "", markUsageError(err)
+		}
+		return parseToken("BILBERRY_TOKEN", text)
 	}
 	content, err := os.ReadFile(path)
 	// The error omits a path that may be the token.

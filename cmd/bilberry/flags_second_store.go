@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/store/clusterrecord"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
@@ -60,11 +61,15 @@ func (f secondStoreFlag) openStore(command *cobra.Command) (*objectstore.Client,
 		return nil, newUsageError("--%s and --store select one bucket, so neither prefix may contain the other", f.name)
 	}
 	keyID, secret := f.getCredentialVariables()
+	secretAccessKey, err := config.ReadSecretVariable(secret)
+	if err != nil {
+		return nil, markUsageError(err)
+	}
 	options := objectstore.Options{
 		CAFile: cmp.Or(command.Flag(f.name+"-ca-file").Value.String(),
 			getFlagOrVariable(command, "store-ca-file", "BILBERRY_STORE_CA_FILE")),
 		AccessKeyID:     strings.TrimSpace(os.Getenv(keyID)),
-		SecretAccessKey: strings.TrimSpace(os.Getenv(secret)),
+		SecretAccessKey: secretAccessKey,
 	}
 	if (options.AccessKeyID == "") != (options.SecretAccessKey == "") {
 		return nil, newUsageError("%s and %s must be set together", keyID, secret)

@@ -31,7 +31,7 @@ func (s shell) writeCertificate() {
 	s.writeFile("key.pem", pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}))
 }
 
-func TestClusterRestartedWithTLSForwardsReplicatesAndMoves(t *testing.T) {
+func TestClusterWithTLSForwardsReplicatesAndMovesAcrossACertificateChange(t *testing.T) {
 	s, cluster := startShop(t)
 	s.writeCertificate()
 	certificatePath := s.getPath("cert.pem")
@@ -59,6 +59,27 @@ func TestClusterRestartedWithTLSForwardsReplicatesAndMoves(t *testing.T) {
 	}
 	s.run("tenant", "fork", "shop", "copy")
 	assert.Equal(t, "total\n4\n", s.run("sql", "copy", "SELECT count(*) total FROM orders"))
+
+	// Only the new certificate is trusted from here on, and the restarted node has no open connection.
+	s.writeFile("key.pem", []byte("incomplete"))
+	require.Eventually(t, func() bool {
+		log, err := os.ReadFile(cluster.Nodes[0].LogPath)
+		return err == nil && strings.Contains(string(log), "the previous certificates stay in use")
+	}, commandTimeout, 50*time.Millisecond)
+	s.run("sql", "shop", "SELECT 1")
+	s.writeCertificate()
+	for _, nodeURL := range nodeURLs {
+		waitUntilReady(t, nodeURL, certificatePath)
+	}
+	require.NoError(t, cluster.Nodes[1].Stop())
+	require.NoError(t, cluster.Nodes[1].Start())
+	for _, nodeURL := range nodeURLs {
+		waitUntilReady(t, nodeURL, certificatePath)
+	}
+	s.writeFile("token", []byte(cluster.Info.AdminToken+"\n"))
+	s = s.withEnvironment("BILBERRY_TOKEN=", "BILBERRY_TOKEN_FILE=token")
+	s.run("tenant", "move", "shop", cluster.Nodes[1].ID)
+	s.run("sql", "shop", "INSERT INTO orders VALUES (1)")
 
 	s = s.withEnvironment("BILBERRY_TLS_CERT_FILE=cert.pem", "BILBERRY_TLS_KEY_FILE=key.pem", "BILBERRY_ADVERTISE_URL="+nodeURLs[0])
 	assert.Contains(t, s.run("doctor", "--config", cluster.Directory+"/"+cluster.Nodes[0].ID+"/config.yaml"), "valid until")

@@ -93,12 +93,6 @@ func TestSecretIsReadAsTyped(t *testing.T) {
 	}
 }
 
-func TestVariableForASecretFileIsNotIgnored(t *testing.T) {
-	t.Setenv("BILBERRY_ADMIN_TOKEN_FILE", "/run/secrets/token")
-	_, err := Load(samplePath, nil)
-	assert.ErrorContains(t, err, "BILBERRY_ADMIN_TOKEN_FILE is not read")
-}
-
 func TestShortTokenKeyVerifiesButDoesNotSign(t *testing.T) {
 	const shortKey = "hidden-key-of-16"
 	_, err := Load(writeSample(t, "token_keys: ["+signingKey[1:]+"]"), nil)

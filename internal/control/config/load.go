@@ -79,10 +79,10 @@ func (c *Config) applyEnvironment() error {
 		slog.Warn("ignoring an unknown environment variable", "name", name, "suggestion", suggestion)
 	}
 	for _, setting := range c.listSettings() {
-		if name := setting.getVariableName(); setting.secret && os.Getenv(name+"_FILE") != "" && os.Getenv(name) == "" {
-			return fmt.Errorf("%s_FILE is not read; put the secret itself in %s or in the configuration file", name, name)
+		text, err := setting.readVariable()
+		if err != nil {
+			return err
 		}
-		text := strings.TrimSpace(os.Getenv(setting.getVariableName()))
 		if text == "" {
 			continue
 		}

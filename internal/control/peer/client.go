@@ -46,9 +46,9 @@ type DialFunc func(ctx context.Context, network, address string) (net.Conn, erro
 // ClientOptions holds the network and the credentials of a Client.
 type ClientOptions struct {
 	Transport http.RoundTripper
-	// DialTCP and TLS open the connections that leave HTTP.
+	// DialTCP and GetTLS open the connections that leave HTTP. Only an https:// peer needs GetTLS.
 	DialTCP DialFunc
-	TLS     *tls.Config
+	GetTLS  func() *tls.Config
 	Secret  string
 }
 

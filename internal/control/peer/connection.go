@@ -3,7 +3,6 @@ package peer
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -91,8 +90,8 @@ func (c *Client) dialURL(ctx context.Context, target *url.URL) (net.Conn, error)
 	if err != nil || target.Scheme != "https" {
 		return connection, err
 	}
-	settings := cmp.Or(c.options.TLS, new(tls.Config)).Clone()
-	settings.ServerName = cmp.Or(settings.ServerName, target.Hostname())
+	settings := c.options.GetTLS().Clone()
+	settings.ServerName = target.Hostname()
 	return tls.Client(connection, settings), nil
 }
 

@@ -3,7 +3,6 @@ package node
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"log/slog"
 	"net"
@@ -35,7 +34,6 @@ import (
 	"bilberry.dev/bilberry/internal/control/tenant"
 	"bilberry.dev/bilberry/internal/log/replication"
 	"bilberry.dev/bilberry/internal/server/api"
-	"bilberry.dev/bilberry/internal/server/client"
 	"bilberry.dev/bilberry/internal/server/console"
 	"bilberry.dev/bilberry/internal/server/gateway"
 	"bilberry.dev/bilberry/internal/server/metrics"
@@ -105,7 +103,11 @@ func Run(ctx context.Context, settings config.Config, version string, environmen
 		return err
 	}
 	defer dataDirectoryLock.Close()
-	listener, err := openListener(ctx, settings, environment)
+	tlsFiles, err := loadCertificates(settings, environment.Dial)
+	if err != nil {
+		return err
+	}
+	listener, err := environment.Listen(ctx, "tcp", settings.Listen)
 	if err != nil {
 		return err
 	}
@@ -116,11 +118,12 @@ func Run(ctx context.Context, settings config.Config, version string, environmen
 	defer services.Wait()
 	lifetime, stopServices := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopServices()
-	n, err := newNode(lifetime, settings, version, environment)
+	n, err := newNode(lifetime, settings, version, environment, tlsFiles)
 	if err != nil {
 		return err
 	}
 	services.Go(func() { _ = n.replication.Run(lifetime) })
+	go tlsFiles.watchFiles(lifetime) // A hung disk must not hold up the stop.
 	services.Go(func() { n.propagateMarks(lifetime) })
 	services.Go(func() {
 		if n.storeGate.WaitUntilOpen(lifetime) == nil {
@@ -136,19 +139,7 @@ func Run(ctx context.Context, settings config.Config, version string, environmen
 		}
 	})
 	slog.Info("node is starting", "version", version, "settings", settings)
-	return n.serve(ctx, listener)
-}
-
-func openListener(ctx context.Context, settings config.Config, environment Environment) (net.Listener, error) {
-	serverTLS, err := settings.LoadServerTLS()
-	if err != nil {
-		return nil, err
-	}
-	listener, err := environment.Listen(ctx, "tcp", settings.Listen)
-	if err != nil || serverTLS == nil {
-		return listener, err
-	}
-	return tls.NewListener(listener, serverTLS), nil
+	return n.serve(ctx, tlsFiles.wrapListener(listener))
 }
 
 func newAccount(settings config.Config, environment Environment) resource.Account {
@@ -159,11 +150,9 @@ func newAccount(settings config.Config, environment Environment) resource.Accoun
 	return account
 }
 
-func newNode(lifetime context.Context, settings config.Config, version string, environment Environment) (*node, error) {
-	peerTLS, err := settings.LoadPeerTLS()
-	if err != nil {
-		return nil, err
-	}
+func newNode(
+	lifetime context.Context, settings config.Config, version string, environment Environment, tlsFiles *certificates,
+) (*node, error) {
 	n := &node{
 		config: settings, version: version, files: environment.FS, startedAt: time.Now(),
 		clock: clock.NewBounded(environment.Clock), machineClock: environment.Clock, repeatedStop: environment.RepeatedStop,
@@ -189,9 +178,9 @@ func newNode(lifetime context.Context, settings config.Config, version string, e
 	n.location.SetInheritedID(n.binding.GetState().LocationID)
 	n.binding.ContinueLineage(n.location)
 	n.membership = cluster.NewMembership(n.store, peer.NewClient(lifetime, n.location, peer.ClientOptions{
-		Transport: client.NewTransportWithDialer(peerTLS, environment.Dial),
+		Transport: tlsFiles,
 		DialTCP:   environment.Dial,
-		TLS:       peerTLS,
+		GetTLS:    tlsFiles.getPeerTLS,
 		Secret:    settings.ClusterSecret,
 	}), self)
 	n.membership.OnPeerTime = n.clock.ObservePeer
