@@ -51,3 +51,14 @@ func LoadClientTLS(caFile string) (*tls.Config, error) {
 	}
 	return result, nil
 }
+
+// ReadTLSFiles returns the content of each TLS file that c names, to detect a change. The functions that load them report errors.
+func (c Config) ReadTLSFiles() (contents [][]byte) {
+	for _, path := range []string{c.TLSCertFile, c.TLSKeyFile, c.TLSCAFile} {
+		if path != "" {
+			content, _ := os.ReadFile(path)
+			contents = append(contents, content)
+		}
+	}
+	return contents
+}

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -39,19 +38,8 @@ type loadedCertificates struct {
 
 func loadCertificates(settings config.Config, dial peer.DialFunc) (*certificates, error) {
 	c := &certificates{settings: settings, dial: dial}
-	c.contents = c.readFiles()
+	c.contents = c.settings.ReadTLSFiles()
 	return c, c.load()
-}
-
-// readFiles leaves errors to load.
-func (c *certificates) readFiles() (contents [][]byte) {
-	for _, path := range []string{c.settings.TLSCertFile, c.settings.TLSKeyFile, c.settings.TLSCAFile} {
-		if path != "" {
-			content, _ := os.ReadFile(path)
-			contents = append(contents, content)
-		}
-	}
-	return contents
 }
 
 func (c *certificates) load() error {
@@ -70,7 +58,7 @@ func (c *certificates) load() error {
 // watchFiles loads changed files until ctx ends. It compares contents, since a mounted secret changes through a symbolic link.
 func (c *certificates) watchFiles(ctx context.Context) {
 	for len(c.contents) > 0 && contextutil.Sleep(ctx, certificateCheckInterval) {
-		contents := c.readFiles()
+		contents := c.settings.ReadTLSFiles()
 		if slices.EqualFunc(contents, c.contents, bytes.Equal) {
 			continue
 		}
