@@ -22,6 +22,7 @@ func newTenantCommand() *cobra.Command {
 		newTenantListCommand(), newTenantStatusCommand(), newTenantChainCommand(), newTenantLogCommand(), newTenantDiffCommand(),
 		newTenantForkCommand(), newTenantForksCommand(), newTenantResetCommand(),
 		newTenantMarkCommand(), newTenantMarksCommand(), newTenantUnmarkCommand(),
+		newTenantRevertCommand(), newTenantRestoreTableCommand(),
 		newTenantBisectCommand(), newTenantRestoreCommand(), newTenantMoveCommand(),
 		newTenantSetCommand(), newTenantSetRetentionCommand(), newTenantSyncCommand(),
 		newTenantJobCommand("snapshot", "Start a new generation and upload its snapshot", (*client.Client).SnapshotTenant),

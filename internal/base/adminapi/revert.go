@@ -1,7 +1,6 @@
 package adminapi
 
 import (
-	"encoding/json"
 	"strings"
 
 	"bilberry.dev/bilberry/internal/base/chain"
@@ -51,7 +50,7 @@ func (r RevertRequest) GetRange() (first, last chain.Txid, err error) {
 }
 
 // ConflictReason says why a row cannot be reverted.
-type ConflictReason string
+type ConflictReason = failure.ConflictReason
 
 // The values of RevertConflict.Reason.
 const (
@@ -68,15 +67,7 @@ const (
 )
 
 // RevertConflict is a row that a revert leaves as it is.
-type RevertConflict struct {
-	Table string `json:"table"`
-	// Operation is what the reverted commits did to the row, and Key is its key, both as in a diff.
-	Operation string          `json:"operation"`
-	Key       json.RawMessage `json:"key"`
-	Reason    ConflictReason  `json:"reason"`
-	// Txid is the first later commit that wrote the row, or 0 if none is known.
-	Txid chain.Txid `json:"txid,omitempty"`
-}
+type RevertConflict = failure.RowConflict
 
 // RevertCounts counts the rows that a revert writes. Inserted is therefore the number of deletions that it undoes.
 type RevertCounts struct {

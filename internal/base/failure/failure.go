@@ -57,10 +57,24 @@ type Error struct {
 	FromTxid *chain.Txid `json:"from_txid,omitempty"`
 	ToTxid   *chain.Txid `json:"to_txid,omitempty"`
 	// ConflictCount and Conflicts are those of an adminapi.RevertReport, if its rows are the cause of a Conflict.
-	ConflictCount int64           `json:"conflict_count,omitempty"`
-	Conflicts     json.RawMessage `json:"conflicts,omitempty"`
+	ConflictCount int64         `json:"conflict_count,omitempty"`
+	Conflicts     []RowConflict `json:"conflicts,omitempty"`
 	cause         error
 }
+
+// RowConflict is a row that a revert leaves as it is.
+type RowConflict struct {
+	Table string `json:"table"`
+	// Operation is what the reverted commits did to the row, and Key is its key, both as in a diff.
+	Operation string          `json:"operation"`
+	Key       json.RawMessage `json:"key"`
+	Reason    ConflictReason  `json:"reason"`
+	// Txid is the first later commit that wrote the row, or 0 if none is known.
+	Txid chain.Txid `json:"txid,omitempty"`
+}
+
+// ConflictReason says why a row cannot be reverted. Package adminapi has the values.
+type ConflictReason string
 
 // Errorf returns an Error with code. The format may wrap a cause with %w.
 func Errorf(code Code, format string, arguments ...any) *Error {

@@ -81,6 +81,7 @@ type Tenant interface {
 	gateway.Tenant
 	ForkRelations
 	MarkCalls
+	UndoCalls
 	DiffReader
 	CommitLog
 	// GetOwnership returns the same value for as long as this node owns the tenant without interruption.

@@ -7,6 +7,10 @@ import (
 
 // ListEndpoints returns the admin routes. Each has its entry in openapi.yaml.
 func (h *Handler) ListEndpoints() []gateway.Endpoint {
+	return append(h.listTenantEndpoints(), h.listClusterEndpoints()...)
+}
+
+func (h *Handler) listTenantEndpoints() []gateway.Endpoint {
 	const tenant, owner = "/v1/tenants/{name}", adminapi.AccessOwner
 	point, expectedID := []string{"txid", "timestamp", "mark", "expected_id"}, []string{"expected_id"}
 	onOwner, repeatable := h.routeToOwner, h.operations.MakeRepeatable
@@ -39,6 +43,10 @@ func (h *Handler) ListEndpoints() []gateway.Endpoint {
 			AllowsDeleted: true, Serve: onOwner(serveForkList)},
 		repeatable(gateway.Endpoint{Pattern: "POST " + tenant + "/reset", Name: "reset", Access: owner, ForkRule: gateway.CreatorOnly,
 			Body: gateway.JSONBody, Serve: onOwner(h.serveReset)}),
+		repeatable(gateway.Endpoint{Pattern: "POST " + tenant + "/revert", Name: "revert", Access: owner, Body: gateway.JSONBody,
+			Query: expectedID, Serve: onOwner(h.serveRevert)}),
+		repeatable(gateway.Endpoint{Pattern: "POST " + tenant + "/restore-table", Name: "restore_table", Access: owner, Body: gateway.JSONBody,
+			Query: expectedID, Serve: onOwner(h.serveRestoreTable)}),
 		{Pattern: "POST " + tenant + "/marks", Name: "create_mark", Access: owner, Query: expectedID, Body: gateway.JSONBody,
 			AllowsDeleted: true, Serve: onOwner(h.serveCreateMark)},
 		{Pattern: "GET " + tenant + "/marks", Name: "list_marks", Access: owner, Query: expectedID, AllowsDeleted: true,
@@ -54,7 +62,11 @@ func (h *Handler) ListEndpoints() []gateway.Endpoint {
 			Body: gateway.JSONBody, Serve: onOwner(h.serveCreateToken)},
 		{Pattern: "POST " + tenant + "/tokens/revoke", Name: "revoke_tokens", Access: owner, ForkRule: gateway.CreatorOnly,
 			Body: gateway.JSONBody, AllowsDeleted: true, Serve: onOwner(h.serveRevokeTokens)},
+	}
+}
 
+func (h *Handler) listClusterEndpoints() []gateway.Endpoint {
+	return []gateway.Endpoint{
 		{Pattern: "GET /v1/tenants", Name: "list_tenants", Serve: h.serveTenantList,
 			Query: []string{"cursor", "limit", "include_deleted", "prefix", "search", "node", "state", "sort"}},
 		{Pattern: "GET /v1/nodes", Name: "list_nodes", Query: []string{"cursor", "limit"}, Serve: h.serveNodeList},

@@ -56,7 +56,7 @@ func TestEachAccessLevelReachesExactlyItsRoutes(t *testing.T) {
 		adminapi.AccessReadWrite: sqlRoutes,
 		adminapi.AccessOwner: append([]string{
 			"get_status", "resolve_point", "list_commits", "read_diff", "fork", "list_forks", "restore", "get_operation",
-			"create_mark", "list_marks", "delete_mark",
+			"create_mark", "list_marks", "delete_mark", "revert", "restore_table",
 		}, sqlRoutes...),
 	} {
 		cluster := apitest.StartCluster(t, 2)

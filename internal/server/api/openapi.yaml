@@ -239,6 +239,28 @@ paths:
       responses:
         "200": {description: The deleted mark., content: {application/json: {schema: {$ref: "#/components/schemas/Mark"}}}}
         default: *error
+  /v1/tenants/{name}/revert:
+    parameters: *tenant
+    post:
+      operationId: revert
+      summary: Undo the row changes of commits, as one new transaction that keeps later writes. An owner token suffices.
+      parameters: [{$ref: "#/components/parameters/prefer"}, *expected_id]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/RevertRequest"}}}}
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/RevertResult"}}}}
+        "202": *operation
+        default: *error
+  /v1/tenants/{name}/restore-table:
+    parameters: *tenant
+    post:
+      operationId: restore_table
+      summary: Create one table as it was at a point, as one new transaction. An owner token suffices.
+      parameters: [{$ref: "#/components/parameters/prefer"}, *expected_id]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/RestoreTableRequest"}}}}
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/RestoreTableResult"}}}}
+        "202": *operation
+        default: *error
   /v1/tenants/{name}/verify:
     parameters: *tenant
     post:
@@ -450,6 +472,8 @@ components:
         key: {type: string, description: The bucket-relative key of the missing or corrupt object.}
         from_txid: {type: integer, description: The first txid that an uncertain timestamp may select.}
         to_txid: {type: integer, description: The last txid that an uncertain timestamp may select.}
+        conflict_count: {type: integer, description: The number of rows that a revert cannot undo.}
+        conflicts: &conflicts {type: array, description: The first 100 at most., items: {$ref: "#/components/schemas/RevertConflict"}}
     Point:
       type: object
       description: At most one field. With none, the latest acknowledged commit.
@@ -680,6 +704,78 @@ components:
         expires_at: *time
         restorable: {type: boolean, description: False if an object that the point needs is known to be damaged.}
     MarkList: {type: object, required: [marks], properties: {marks: {type: array, items: {$ref: "#/components/schemas/Mark"}}}}
+    RevertRequest:
+      type: object
+      description: Either txid, or from_txid and to_txid, which are inclusive.
+      properties:
+        txid: *integer
+        from_txid: *integer
+        to_txid: *integer
+        table: {type: string, description: Revert only the rows of this table.}
+        dry_run: *boolean
+        on_conflict: {type: string, enum: [fail, skip], default: fail}
+        merge_columns: {type: boolean, description: Revert an update although later commits changed other columns of its row.}
+        values_only: {type: boolean, description: Compare only the current rows and read no later commit.}
+    RevertConflict:
+      type: object
+      required: [table, operation, key, reason]
+      properties:
+        table: *string
+        operation: {type: string, enum: [insert, update, delete], description: What the reverted commits did to the row.}
+        key: {type: object, description: As in a diff.}
+        reason: {type: string, enum: [changed, deleted, key_reused, constraint, foreign_key]}
+        txid: {type: integer, description: The first later commit that wrote the row.}
+    RevertCounts:
+      type: object
+      description: The rows that the revert itself writes.
+      required: [inserted, updated, deleted]
+      properties: {inserted: *integer, updated: *integer, deleted: *integer}
+    UndoOutcome:
+      type: object
+      required: [undo_txid]
+      properties:
+        dry_run: *boolean
+        undo_txid: {type: integer, description: The last txid before the transaction.}
+        txid: {type: integer, description: That of the transaction. Absent if nothing was committed.}
+    RevertResult:
+      allOf:
+        - *tenant_status
+        - {$ref: "#/components/schemas/UndoOutcome"}
+        - {$ref: "#/components/schemas/RevertCounts"}
+        - type: object
+          required: [tables, conflict_count, conflicts]
+          properties:
+            tables:
+              type: array
+              items: {allOf: [{$ref: "#/components/schemas/RevertCounts"}, {type: object, properties: {name: *string}}]}
+            conflict_count: *integer
+            conflicts: *conflicts
+    RestoreTableRequest:
+      allOf:
+        - {$ref: "#/components/schemas/Point"}
+        - type: object
+          required: [table]
+          properties:
+            table: *string
+            new_name: *string
+            replace: {type: boolean, description: Drop an existing table of that name.}
+            allow_orphans: {type: boolean, description: Accept rows whose foreign keys would have no parent.}
+            dry_run: *boolean
+    RestoreTableResult:
+      allOf:
+        - *tenant_status
+        - {$ref: "#/components/schemas/UndoOutcome"}
+        - type: object
+          required: [table, row_count, indexes, triggers, search_indexes, receipt]
+          properties:
+            table: *string
+            row_count: *integer
+            replaced_row_count: *integer
+            indexes: {type: array, items: *string}
+            triggers: {type: array, items: *string}
+            search_indexes: {type: array, items: *string, description: The virtual tables that were restored or rebuilt with it.}
+            orphan_count: *integer
+            receipt: *receipt
     DamagedObject:
       type: object
       properties: {key: *string, code: *string, message: *string}

@@ -92,6 +92,7 @@ func TestOpenAPISchemasHaveExactlyTheFieldsOfTheWireTypes(t *testing.T) {
 		adminapi.AcceptLossRequest{}, adminapi.TenantList{}, adminapi.PositionList{}, adminapi.DeleteResult{},
 		adminapi.GenerationList{}, adminapi.ForkResult{}, adminapi.RestoreResult{}, adminapi.VerifyResult{}, adminapi.Token{},
 		adminapi.RevokeResult{}, adminapi.NodeList{}, adminapi.DrainResult{}, adminapi.AcceptLossResult{}, adminapi.Fleet{}, adminapi.Operation{},
+		adminapi.RevertRequest{}, adminapi.RevertResult{}, adminapi.RestoreTableRequest{}, adminapi.RestoreTableResult{},
 		adminapi.RemoveNodeRequest{}, adminapi.RemoveNodeResult{}, adminapi.CommitList{}, adminapi.DiffPage{},
 	} {
 		wireType := reflect.TypeOf(value)

@@ -38,7 +38,7 @@ func (s *Session) StartMaintenance(ctx context.Context, maintenance Maintenance)
 	})
 }
 
-// ForeignKey describes a foreign key of the main database. Child and Parent are table names in the form of FoldName.
+// ForeignKey describes a foreign key of the main database. Child and Parent are table names in the form of chain.FoldName.
 type ForeignKey struct {
 	Child, Parent string
 	ChildColumns  []string
@@ -63,6 +63,3 @@ func (s *Session) ListForeignKeys(ctx context.Context) (result []ForeignKey, err
 	}
 	return result, err
 }
-
-// FoldName returns the form in which SQLite compares names.
-func FoldName(name string) string { return foldName(name) }

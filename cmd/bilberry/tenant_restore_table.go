@@ -1,0 +1,82 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/server/client"
+)
+
+func newTenantRestoreTableCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "restore-table TENANT [TABLE]",
+		Short: "Bring back one table as it was at a point",
+		Long: `Bring back one table as it was at a point, with its indexes and triggers.
+
+The restore is one new transaction, and the other tables keep their later writes.`,
+		Example: `  bilberry tenant restore-table shop orders --txid 4510
+  bilberry tenant restore-table shop orders --timestamp "10m ago" --new-name orders_before
+  bilberry tenant restore-table shop orders --mark pre-v42 --replace`,
+		Args: checkArgumentCount,
+	}
+	var request adminapi.RestoreTableRequest
+	addPointFlags(command)
+	flags := command.Flags()
+	flags.StringVar(&request.Table, "table", "", "the table `NAME`, in place of the second argument")
+	flags.StringVar(&request.NewName, "new-name", "", "create the table as `NAME`")
+	flags.BoolVar(&request.Replace, "replace", false, "drop an existing table of that name, with its later writes")
+	flags.BoolVar(&request.AllowOrphans, "allow-orphans", false, "accept rows whose foreign keys would have no parent")
+	flags.BoolVar(&request.DryRun, "dry-run", false, "only count the rows and check the foreign keys")
+	addUndoFlags(command)
+	setFlagCompletions(command, "table")
+	setFlagCompletions(command, "new-name")
+	return bindClusterAction(command, func(ctx context.Context, cluster *client.Client, arguments []string) (commandOutput, error) {
+		point, err := parsePointFlags(command)
+		if err != nil {
+			return commandOutput{}, err
+		}
+		if hasArgument := len(arguments) == 2; hasArgument == flags.Changed("table") {
+			return commandOutput{}, newUsageError("name the table once, as the second argument or with --table")
+		} else if hasArgument {
+			request.Table = arguments[1]
+		}
+		if err := refuseEmptyFlags(command, "new-name"); err != nil {
+			return commandOutput{}, err
+		}
+		request.Point = adminapi.NewPoint(point)
+		result, err := cluster.RestoreTable(ctx, arguments[0], request)
+		return commandOutput{value: result, text: describeTableRestore(result)}, err
+	})
+}
+
+func describeTableRestore(result adminapi.RestoreTableResult) string {
+	var text strings.Builder
+	verb := "Restored"
+	if result.DryRun {
+		verb = "Would restore"
+	}
+	fmt.Fprintf(&text, "%s table %s of %s with %s", verb, formatSQLName(result.Table), result.Name, formatCount(int(result.RowCount), "row"))
+	if result.ReplacedRowCount != nil {
+		fmt.Fprintf(&text, ", in place of %s", formatCount(int(*result.ReplacedRowCount), "row"))
+	}
+	fmt.Fprintf(&text, ".\nReceipt: %s\n", formatReceipt(result.Receipt))
+	for _, list := range []struct {
+		label string
+		names []string
+	}{{"Indexes", result.Indexes}, {"Triggers", result.Triggers}, {"Search indexes", result.SearchIndexes}} {
+		if len(list.names) > 0 {
+			fmt.Fprintf(&text, "%s: %s\n", list.label, formatSQLName(strings.Join(list.names, ", ")))
+		}
+	}
+	if result.OrphanCount > 0 {
+		fmt.Fprintf(&text, "Rows without a parent: %d\n", result.OrphanCount)
+	}
+	if result.Txid != 0 {
+		fmt.Fprintf(&text, "Committed txid %d. The previous state is txid %d.\n", result.Txid, result.UndoTxid)
+	}
+	return text.String()
+}

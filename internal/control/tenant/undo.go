@@ -1,0 +1,183 @@
+package tenant
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"bilberry.dev/bilberry/internal/backup/restore"
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/action"
+	"bilberry.dev/bilberry/internal/control/lifecycle"
+	"bilberry.dev/bilberry/internal/sqlite/undo"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+)
+
+// bytesPerQueryTimeout is the size of database for which a statement of an undo gets one more query_timeout.
+const bytesPerQueryTimeout = 64 << 20
+
+// Revert undoes the row changes of the commits from first to last, in one transaction.
+func (t *Tenant) Revert(
+	ctx context.Context, first, last chain.Txid, request adminapi.RevertRequest,
+) (result adminapi.RevertResult, err error) {
+	err = t.runUndo(ctx, func(ctx context.Context, options undo.Options) error {
+		var states [2]*restore.Pages
+		var commits undo.Commits
+		var reads errgroup.Group
+		for side, txid := range [2]chain.Txid{first - 1, last} {
+			reads.Go(func() (err error) {
+				states[side], err = t.openUndoPoint(ctx, chain.AtTxid(txid))
+				return err
+			})
+		}
+		var listError error
+		reads.Go(func() error {
+			if last <= t.log.DurableTxid() {
+				commits.ChangedPages, listError = t.listChangedPages(ctx, first-1, last)
+			}
+			return nil
+		})
+		err := reads.Wait()
+		for _, state := range states {
+			if state != nil {
+				defer state.Close()
+			}
+		}
+		if errors.Is(listError, restore.ErrNeedsFullRestore) || failure.CodeOf(listError) == failure.PointExpired {
+			commits.ChangedPages, listError = nil, nil // Every row is compared.
+		}
+		if err = cmp.Or(err, listError); err != nil {
+			return err
+		}
+		commits.Before, commits.After = states[0], states[1]
+		options.StatementTimeout = t.getUndoTimeout(commits.Before, commits.After)
+		result.RevertReport, result.UndoOutcome, err = undo.Revert(ctx, commits, undoHistory{t}, request, options)
+		return err
+	})
+	return result, err
+}
+
+// RestoreTable creates a table as it was at point, in one transaction.
+func (t *Tenant) RestoreTable(
+	ctx context.Context, point chain.Point, request adminapi.RestoreTableRequest,
+) (result adminapi.RestoreTableResult, err error) {
+	err = t.runUndo(ctx, func(ctx context.Context, options undo.Options) error {
+		past, err := t.openUndoPoint(ctx, point)
+		if err != nil {
+			return err
+		}
+		defer past.Close()
+		result.Receipt, options.StatementTimeout = adminapi.NewReceipt(past.Position()), t.getUndoTimeout(past)
+		result.RestoreTableReport, result.UndoOutcome, err = undo.RestoreTable(ctx, past, request, options)
+		return err
+	})
+	return result, err
+}
+
+// openUndoPoint requires a ctx that lasts until the result is closed.
+func (t *Tenant) openUndoPoint(ctx context.Context, point chain.Point) (*restore.Pages, error) {
+	position, err := t.resolvePoint(objectstore.WithUrgentReads(ctx), t.host.history.GetLimits(t.share).PastSQLStore, point)
+	if err != nil {
+		return nil, err
+	}
+	return t.openPastPages(ctx, position, t.newPastPageOptions(ctx))
+}
+
+// getUndoTimeout grows with the largest database that a statement may have to copy or scan.
+func (t *Tenant) getUndoTimeout(states ...chain.PageSource) time.Duration {
+	pageCount := t.log.Head().PageCount
+	for _, state := range states {
+		pageCount = max(pageCount, state.Position().PageCount)
+	}
+	return t.host.Config.QueryTimeout * time.Duration(1+int64(pageCount)*int64(states[0].PageSize())/bytesPerQueryTimeout)
+}
+
+// runUndo gives write a session, in the tenant's share of the node. Moves and deletions wait for it as for a restore.
+func (t *Tenant) runUndo(ctx context.Context, write func(context.Context, undo.Options) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	// A tenant that refuses writes, such as a followed one, does so before anything is read.
+	if err := (commitGate{t}).AdmitWrite(ctx, false); err != nil {
+		return err
+	}
+	if !t.restores.tryBeginTask() {
+		return failure.Errorf(failure.Conflict, "tenant %q: %w", t.name, action.RefusalError(lifecycle.TaskRunning))
+	}
+	defer t.restores.endTask()
+	session, err := t.OpenSession(ctx, false)
+	if err != nil {
+		return err
+	}
+	defer session.Close()
+	ownership := t.GetOwnership()
+	ownership.RecordOpen(session)
+	options := undo.Options{
+		Session: session, Engine: t.newEngineOptions(), Memory: t.host.Resources.Memory, Throttle: t.newPastPageOptions(ctx).Throttle,
+	}
+	options.Engine.RefusesDoubleQuotedStrings = nil // It reads only definitions that SQLite has accepted.
+	err = write(ctx, options)
+	session.Close()
+	// A conflict describes rows too, so it must not come from a fenced owner or from commits that are not durable.
+	if confirmError := session.Confirm(ctx); confirmError != nil && (err == nil || session.HasCommitted() || failure.CodeOf(err) == failure.Conflict) {
+		return confirmError
+	}
+	ownership.RecordConfirmed(session)
+	return action.MarkTransient(err)
+}
+
+// undoHistory implements undo.History.
+type undoHistory struct{ *Tenant }
+
+func (h undoHistory) FindJump(after, through chain.Txid) (from, to chain.Txid, found bool) {
+	current := h.getBackup().Manifest()
+	if gap, isCrossed := current.FindCrossedGap(after, through); isCrossed {
+		from, to, found, through = gap.Parent.Txid, gap.Base.Txid, true, gap.Parent.Txid
+	}
+	if rewind, isRewound := current.FindRewind(after, through); isRewound {
+		return rewind.Base.Txid - 1, rewind.Base.Txid, true
+	}
+	return from, to, found
+}
+
+// ReadRecords reads compacted commits from the store, because the local log may drop them meanwhile.
+func (h undoHistory) ReadRecords(ctx context.Context, after, through chain.Txid) chain.Records {
+	return func(yield func(chain.Record, error) bool) {
+		isStopped := false
+		visit := func(record chain.Record, err error) bool {
+			isStopped = !yield(record, err) || err != nil
+			return !isStopped
+		}
+		for after < through && !isStopped {
+			last := min(h.getBackup().Manifest().Compacted.Txid, through)
+			if last <= after {
+				err := commitGate(h).Confirm(ctx, through, false)
+				if records, isInLog := h.log.ReadRecords(after, through); err == nil && isInLog {
+					records(visit)
+					return
+				}
+				if last = through; err == nil {
+					err = h.waitUntilPublished(ctx, chain.AtTxid(through))
+				}
+				if err != nil {
+					visit(chain.Record{}, failure.Errorf(failure.Unavailable, "the later commits cannot be read yet: %v", err))
+					return
+				}
+			}
+			h.getBackup().NewReaderOf(h.host.history.GetLimits(h.share).PastSQLStore).ReadRecords(ctx, after, last)(visit)
+			after = last
+		}
+	}
+}
+
+func (h undoHistory) OpenPages(ctx context.Context, txid chain.Txid) (undo.ClosablePages, error) {
+	pages, err := h.openUndoPoint(ctx, chain.AtTxid(txid))
+	if err != nil {
+		return nil, err
+	}
+	return pages, nil
+}

@@ -1,0 +1,263 @@
+package undo_test
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/sqlite/engine/enginetest"
+	"bilberry.dev/bilberry/internal/testsupport/sqlgen"
+)
+
+var seedCount = flag.Int("undo.seeds", 12, "the number of seeds of each property test")
+
+// rowSet has the text of each row of a database by its table and key, as SQL reads it.
+type rowSet map[string]string
+
+// readRows identifies a row by its declared primary key, or else by its rowid. With byRowID it prefers the rowid.
+func (d *tenant) readRows(byRowID bool) rowSet {
+	rows := rowSet{}
+	for _, table := range d.queryRows(`SELECT name, wr, type FROM pragma_table_list WHERE schema = 'main' AND type IN ('table', 'virtual')
+		AND name NOT LIKE 'sqlite%' AND name NOT IN ('external', 'contentless', 'partial') AND name NOT LIKE '%note_search'`) {
+		name := strings.Trim(table[0], "'")
+		key := d.queryNames("SELECT name FROM pragma_table_info(" + table[0] + ") WHERE pk ORDER BY pk")
+		if len(key) == 0 || byRowID && table[1] == "0" {
+			key = []string{"rowid"}
+		}
+		for _, row := range d.queryRows("SELECT " + strings.Join(key, ", ") + ", * FROM " + name) {
+			rows[name+" "+strings.Join(row[:len(key)], " ")] = strings.Join(row[len(key):], " ")
+		}
+	}
+	return rows
+}
+
+// listChanges returns the rows of to that differ, with an empty text for a deleted one.
+func listChanges(from, to rowSet) rowSet {
+	changes := rowSet{}
+	for _, rows := range []rowSet{from, to} {
+		for key := range rows {
+			if from[key] != to[key] {
+				changes[key] = to[key]
+			}
+		}
+	}
+	return changes
+}
+
+// randomHistory is a tenant with the rows of each txid.
+type randomHistory struct {
+	*tenant
+	random       *rand.Rand
+	generator    *sqlgen.RichGenerator
+	rows, rowIDs []rowSet
+}
+
+func newRandomHistory(t *testing.T, seed uint64, options sqlgen.RichOptions) *randomHistory {
+	random := rand.New(rand.NewPCG(seed, 2))
+	h := &randomHistory{
+		tenant: openTenant(t, enginetest.Options{PageSize: 1024 << random.IntN(3), AutoVacuum: random.IntN(3)}),
+		random: random, generator: sqlgen.NewRich(seed, options),
+	}
+	h.recordRows()
+	h.commit(notesSchema)
+	h.recordRows()
+	return h
+}
+
+func (h *randomHistory) recordRows() {
+	if len(h.rows) < len(h.images) {
+		h.rows, h.rowIDs = append(h.rows, h.readRows(false)), append(h.rowIDs, h.readRows(true))
+	}
+}
+
+func (h *randomHistory) commitRandomly() {
+	defer h.recordRows()
+	if h.random.IntN(3) > 0 {
+		h.run(h.generator.NextTransaction()...)
+		return
+	}
+	first := h.random.IntN(60)
+	selection := fmt.Sprintf(" WHERE id BETWEEN %d AND %d", first, first+h.random.IntN(15))
+	h.commit([]string{
+		fmt.Sprintf("WITH RECURSIVE keys(id) AS (SELECT %d UNION ALL SELECT id + 1 FROM keys LIMIT 12) INSERT INTO notes(id, body, x, slug) "+
+			"SELECT id, 'w' || (id %% 3), id, id FROM keys WHERE id NOT IN (SELECT id FROM notes) AND id NOT IN (SELECT slug FROM notes)", first),
+		fmt.Sprintf("UPDATE notes SET body = 'w%d'", h.random.IntN(3)) + selection,
+		fmt.Sprintf("UPDATE notes SET x = x + %d", 1+h.random.IntN(1000)) + selection,
+		"UPDATE notes SET views = 1 - views" + selection,
+		"DELETE FROM notes" + selection,
+		"UPDATE notes SET slug = -1 - slug" + selection + "; UPDATE notes SET slug = -1 - slug, x = x + 1000 WHERE slug = -1; " +
+			"UPDATE notes SET slug = next FROM (SELECT id AS other, -1 - coalesce(lead(slug) OVER (ORDER BY id), first_value(slug) OVER (ORDER BY id)) AS next " +
+			"FROM notes WHERE slug < 0) WHERE id = other",
+	}[h.random.IntN(6)])
+}
+
+// listLaterChanges returns the last image of each row that the commits after txid have written.
+func listLaterChanges(states []rowSet, txid chain.Txid) rowSet {
+	changes := rowSet{}
+	for index := int(txid); index+1 < len(states); index++ {
+		maps.Copy(changes, listChanges(states[index], states[index+1]))
+	}
+	return changes
+}
+
+func hasCommonKey(a, b rowSet) bool {
+	for key := range a {
+		if _, found := b[key]; found {
+			return true
+		}
+	}
+	return false
+}
+
+func (h *randomHistory) drawRange() (first, last chain.Txid) {
+	lastTxid := len(h.images) - 1
+	last = chain.Txid(max(lastTxid-h.random.IntN(6), 1))
+	return last - min(last-1, chain.Txid(h.random.IntN(2)*h.random.IntN(3))), last
+}
+
+func (h *randomHistory) requireExplainedRefusal(err error) {
+	require.Equal(h.t, failure.Conflict, failure.CodeOf(err), "%v", err)
+	require.Regexp(h.t, "a revert undoes only row changes|cannot be reverted, because (txid|it has)|conflicting rows", err.Error())
+}
+
+type revertCounters struct{ exactCount, skippedCount atomic.Int64 }
+
+func (h *randomHistory) checkRevert(counters *revertCounters) {
+	first, last := h.drawRange()
+	current, reverted, later := h.rows[len(h.rows)-1], listChanges(h.rows[last], h.rows[first-1]), listLaterChanges(h.rows, last)
+	hasOverlap := hasCommonKey(reverted, later) || hasCommonKey(listChanges(h.rowIDs[last], h.rowIDs[first-1]), listLaterChanges(h.rowIDs, last))
+	report, err := h.revertRange(first, last, failOnConflict)
+	if report.ConflictCount > 0 {
+		require.Error(h.t, err)
+		expectedReport := report
+		report, err = h.revertRange(first, last, skipConflicts)
+		require.Equal(h.t, expectedReport, report)
+	}
+	if err != nil {
+		h.requireExplainedRefusal(err)
+		return
+	}
+	h.recordRows()
+	h.checkIntegrity()
+	h.checkNotes()
+	actual := h.rows[len(h.rows)-1]
+	if report.ConflictCount == 0 {
+		expected := maps.Clone(h.rows[first-1])
+		maps.Copy(expected, later)
+		require.Empty(h.t, listChanges(actual, expected), "txids %d to %d", first, last)
+		counters.exactCount.Add(min(int64(len(reverted)), 1))
+		return
+	}
+	counters.skippedCount.Add(1)
+	for key, row := range listChanges(current, actual) {
+		if !strings.HasPrefix(key, "stored ") && !strings.HasPrefix(key, "spatial ") {
+			require.Contains(h.t, reverted, key)
+			require.NotContains(h.t, later, key)
+			require.Equal(h.t, reverted[key], row, key)
+		}
+	}
+	for _, conflict := range report.Conflicts {
+		isConstraint := conflict.Reason == adminapi.ConflictConstraint || conflict.Reason == adminapi.ConflictForeignKey
+		require.True(h.t, isConstraint || hasOverlap, "%s %s: %s", conflict.Table, conflict.Key, conflict.Reason)
+	}
+}
+
+func runSeeds(t *testing.T, run func(t *testing.T, seed uint64)) {
+	t.Run("seeds", func(t *testing.T) {
+		for seed := range uint64(*seedCount) {
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				t.Parallel()
+				run(t, seed)
+			})
+		}
+	})
+}
+
+func TestRevertEqualsReplayWithoutTheCommit(t *testing.T) {
+	var counters revertCounters
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		h := newRandomHistory(t, seed, sqlgen.RichOptions{OmitsAlterations: true})
+		for range 25 {
+			for range 1 + h.random.IntN(4) {
+				h.commitRandomly()
+			}
+			h.checkRevert(&counters)
+		}
+	})
+	t.Logf("%d reverts changed rows without a conflict, and %d skipped conflicts", counters.exactCount.Load(), counters.skippedCount.Load())
+	require.Greater(t, counters.exactCount.Load(), int64(*seedCount))
+	require.Greater(t, counters.skippedCount.Load(), int64(*seedCount))
+}
+
+func TestRevertAcrossAlterationsKeepsConstraintsOrIsRefused(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		h := newRandomHistory(t, seed, sqlgen.RichOptions{})
+		for range 20 {
+			for range 1 + h.random.IntN(4) {
+				h.commitRandomly()
+			}
+			first, last := h.drawRange()
+			request := adminapi.RevertRequest{OnConflict: adminapi.OnConflictSkip, MergeColumns: h.random.IntN(2) == 0, ValuesOnly: h.random.IntN(3) == 0}
+			if _, err := h.revertRange(first, last, request); err != nil {
+				require.Regexp(t, "a revert undoes only row changes|cannot be reverted, because", err.Error())
+			}
+			h.recordRows()
+			h.checkIntegrity()
+			h.checkNotes()
+		}
+	})
+}
+
+func TestRestoredTableEqualsThePastOne(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		h := newRandomHistory(t, seed, sqlgen.RichOptions{})
+		describe := func(name string) string {
+			return h.query("SELECT type, name, sql FROM sqlite_schema WHERE tbl_name = '" + name + "' ORDER BY name")
+		}
+		for range 25 {
+			h.commitRandomly()
+		}
+		txid, definitions := len(h.images)-1, map[string]string{}
+		names := h.queryNames("SELECT name FROM pragma_table_list WHERE type IN ('table', 'virtual') AND name LIKE 'rich%' OR name = 'notes' ORDER BY name")
+		for _, name := range names {
+			definitions[name] = describe(name)
+		}
+		for range 15 {
+			h.commitRandomly()
+		}
+		selectTable := func(rows rowSet, name string) rowSet {
+			selected := rowSet{}
+			for key, row := range rows {
+				if rest, found := strings.CutPrefix(key, name+" "); found {
+					selected[rest] = row
+				}
+			}
+			return selected
+		}
+		for _, name := range names {
+			previous := h.readRows(true)
+			_, err := h.restoreTable(chain.Txid(txid), adminapi.RestoreTableRequest{Table: name, Replace: true, AllowOrphans: true})
+			require.NoError(t, err, name)
+			require.Empty(t, listChanges(selectTable(h.readRows(true), name), selectTable(h.rowIDs[txid], name)), name)
+			if len(selectTable(previous, name)) > 0 { // A renamed table keeps the names of its indexes.
+				require.Equal(t, definitions[name], describe(name))
+			}
+		}
+		for _, name := range names {
+			_, err := h.restoreTable(chain.Txid(txid), adminapi.RestoreTableRequest{Table: name, NewName: "copy_" + name})
+			require.NoError(t, err, name)
+			require.Empty(t, listChanges(selectTable(h.readRows(true), "copy_"+name), selectTable(h.rowIDs[txid], name)), name)
+		}
+		require.Equal(t, "'ok'", h.query("PRAGMA integrity_check"))
+		h.checkNotes()
+	})
+}

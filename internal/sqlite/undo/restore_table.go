@@ -1,0 +1,293 @@
+package undo
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/progress"
+	"bilberry.dev/bilberry/internal/sqlite/rowdiff"
+)
+
+// tableRestore is one call of RestoreTable.
+type tableRestore struct {
+	*session
+	options Options
+	request adminapi.RestoreTableRequest
+	past    *pastState
+
+	// source is the table in past, and target its name in the live database.
+	source schemaObject
+	target string
+	// pastIndexes has the virtual tables of past. sourceIndex is the one that source is, or nil.
+	pastIndexes []*searchIndex
+	sourceIndex *searchIndex
+	// copies has the staged tables by their names in past.
+	copies map[string]*tableCopy
+	report adminapi.RestoreTableReport
+}
+
+// RestoreTable creates a table of past in the live database. It ignores request.Point.
+func RestoreTable(
+	ctx context.Context, past chain.PageSource, request adminapi.RestoreTableRequest, options Options,
+) (adminapi.RestoreTableReport, adminapi.UndoOutcome, error) {
+	r := &tableRestore{
+		session: startLiveSession(ctx, options, past), options: options, request: request,
+		past: openPastState(ctx, past, options), copies: map[string]*tableCopy{},
+		report: adminapi.RestoreTableReport{Indexes: []string{}, Triggers: []string{}, SearchIndexes: []string{}},
+	}
+	defer r.past.close()
+	if r.setError(r.past.err); r.err == nil {
+		r.selectSource()
+	}
+	if r.err != nil {
+		return r.report, adminapi.UndoOutcome{}, r.err
+	}
+	// The plan is made again under the write lock. This one refuses early, and selects what to stage.
+	plan := r.makePlan(r.readSchema("main"))
+	r.stageTables(plan)
+	attached := r.listAttachedObjects()
+	r.setError(r.past.err)
+
+	undoTxid := r.beginWrite()
+	progress.Report(ctx, "write", 0, 0)
+	r.writeTable(r.makePlan(r.readSchema("main")), attached)
+	outcome, err := r.finishWrite(undoTxid, request.DryRun)
+	return r.report, outcome, err
+}
+
+func (r *tableRestore) selectSource() {
+	source := r.past.schema.findObject(r.request.Table, kindTable)
+	if source == nil {
+		r.setError(failure.Errorf(failure.NotFound, "there is no table %.100q at txid %d", r.request.Table, r.past.getTxid()))
+		return
+	}
+	r.source, r.target, r.pastIndexes = *source, source.name, r.past.schema.listSearchIndexes()
+	if r.request.NewName != "" && !isSameName(r.request.NewName, source.name) {
+		r.target = r.request.NewName
+	}
+	r.report.Table, r.sourceIndex = r.target, findSearchIndex(r.pastIndexes, source.name)
+	switch index := r.sourceIndex; {
+	case index == nil:
+	case index.name != source.name:
+		r.refuse("table %.100q is a part of the virtual table %.100q; restore that", source.name, index.name)
+	case index.kind == unknownModule:
+		r.refuse("the virtual table %.100q is neither an FTS5 nor an R-tree table", source.name)
+	}
+}
+
+func (r *tableRestore) isRenamed() bool { return r.target != r.source.name }
+
+// restorePlan is what a restore does besides the creation of its table.
+type restorePlan struct {
+	live schema
+	// replaced is the live table with the target's name, or nil.
+	replaced *schemaObject
+	// copiedIndexes has the virtual tables of the past state that go back with the table.
+	copiedIndexes []*searchIndex
+	// rebuiltIndexes has the names of the virtual tables that are rebuilt from their content.
+	rebuiltIndexes []string
+}
+
+func (r *tableRestore) makePlan(live schema) restorePlan {
+	plan, liveIndexes := restorePlan{live: live, replaced: live.findObject(r.target, kindTable)}, live.listSearchIndexes()
+	owner := findSearchIndex(liveIndexes, r.target)
+	switch other := live.findObject(r.target, kindView, kindIndex); {
+	case other != nil:
+		r.refuse("%.100q is the name of an existing %s; choose another new_name", r.target, other.kind)
+	case owner != nil && !isSameName(owner.name, r.target):
+		r.refuse("table %.100q is a part of the virtual table %.100q; choose another new_name", r.target, owner.name)
+	case plan.replaced != nil && !r.request.Replace:
+		r.refuse("table %.100q exists; set replace to drop it, or new_name to keep it", r.target)
+	case owner != nil && len(owner.writers) > 0 && (r.sourceIndex == nil || r.sourceIndex.kind != externalText):
+		r.refuse("the triggers of table %.100q maintain %.100q, which would no longer match it; restore that table, or set new_name",
+			owner.writers[0].table, owner.name)
+	case r.sourceIndex != nil && r.sourceIndex.kind == externalText && !r.sourceIndex.isRebuildable(r.past.schema):
+		r.refuse("the search index %.100q holds only some rows of table %.100q, which may have changed; restore that table",
+			r.source.name, r.sourceIndex.content)
+	}
+	for _, index := range r.pastIndexes {
+		if !r.isRenamed() && index.isWrittenBy(r.source.name) {
+			r.planPastIndex(&plan, index, findSearchIndex(liveIndexes, index.name))
+		}
+	}
+	for _, index := range liveIndexes {
+		isCopied := findSearchIndex(plan.copiedIndexes, index.name) != nil
+		switch isPlanned := isCopied || slices.Contains(plan.rebuiltIndexes, index.name); {
+		case isPlanned || index == owner:
+		case index.isWrittenBy(r.target):
+			r.refuse("the triggers of table %.100q maintain the search index %.100q, and those at txid %d do not; drop them first, or set new_name",
+				r.target, index.name, r.past.getTxid())
+		case index.hasContentFrom(live, r.target):
+			plan.rebuiltIndexes = append(plan.rebuiltIndexes, index.name)
+		}
+	}
+	return plan
+}
+
+// planPastIndex plans for an index that the restored triggers write to. current is nil if it no longer exists.
+func (r *tableRestore) planPastIndex(plan *restorePlan, past, current *searchIndex) {
+	isUnchanged := current != nil && current.sql == past.sql
+	isOnlySource := past.isWrittenOnlyBy(r.source.name) && (current == nil || current.isWrittenOnlyBy(r.source.name)) &&
+		(past.kind != externalText || isSameName(past.content, r.source.name)) && past.kind != unknownModule
+	switch isNameFree := plan.live.findObject(past.name, kindTable, kindView, kindIndex) == nil; {
+	case isOnlySource && (isUnchanged || isNameFree):
+		plan.copiedIndexes = append(plan.copiedIndexes, past)
+	case isUnchanged && past.isRebuildable(r.past.schema):
+		plan.rebuiltIndexes = append(plan.rebuiltIndexes, current.name)
+	default:
+		r.refuse("the search index %.100q cannot go back with table %.100q, because it has been redefined or also holds rows of "+
+			"other tables; set new_name", past.name, r.source.name)
+	}
+}
+
+// stageTables copies the rows of the past state into the temporary database.
+func (r *tableRestore) stageTables(plan restorePlan) {
+	r.stagePastTable(r.source.name)
+	for _, index := range plan.copiedIndexes {
+		r.stagePastTable(index.name)
+	}
+}
+
+// stagePastTable stages an ordinary table, or the shadow tables of a virtual one.
+func (r *tableRestore) stagePastTable(name string) {
+	if r.err != nil {
+		return
+	}
+	options := r.options.newDiffOptions()
+	options.Table = name
+	diff, err := rowdiff.Open(r.ctx, nil, r.past.pages, options)
+	if r.setError(err); err != nil {
+		return
+	}
+	defer diff.Close()
+	for _, pair := range diff.ListTables() {
+		if r.copies[pair.Name] == nil {
+			r.copies[pair.Name] = r.stageTable(r.past, diff, pair)
+		}
+	}
+}
+
+// listAttachedObjects returns the staged table with its indexes and triggers, whose statements use the target's name.
+func (r *tableRestore) listAttachedObjects() schema {
+	triggers := r.past.schema.listAttached(kindTrigger, r.source.name)
+	if r.sourceIndex != nil || r.err != nil {
+		return nil
+	}
+	if !r.isRenamed() {
+		return slices.Concat(schema{r.source}, r.past.schema.listAttached(kindIndex, r.source.name), triggers)
+	}
+	// A change to a second copy of the rows must not reach the search index of the first.
+	for _, object := range triggers {
+		parsed := parseTrigger(object)
+		if !slices.ContainsFunc(r.pastIndexes, func(index *searchIndex) bool { return len(parsed.listStatements(index.name)) > 0 }) {
+			r.execute(parsed.buildTemporary())
+		}
+	}
+	r.execute("ALTER TABLE temp." + quote(r.source.name) + " RENAME TO " + quote(r.target))
+	r.copies[r.source.name].stagedName = r.target
+	renamed := r.readSchema("temp")
+	for _, object := range renamed.listAttached(kindTrigger, r.target) {
+		r.execute("DROP TRIGGER temp." + quote(object.name))
+	}
+	return renamed
+}
+
+func (r *tableRestore) writeTable(plan restorePlan, attached schema) {
+	if r.err != nil {
+		return
+	}
+	orphans := r.recordOrphans(r.target)
+	sequence := max(r.past.readSequence(r.source.name), r.readSequence(r.target))
+	r.setError(r.past.err)
+	if plan.replaced != nil {
+		r.report.ReplacedRowCount = new(r.countRows(r.target))
+		r.execute("DROP TABLE main." + quote(r.target))
+	}
+	if r.sourceIndex != nil {
+		r.writeSearchIndex(r.sourceIndex, r.target)
+		if r.sourceIndex.kind == externalText {
+			r.rebuildSearchIndex(r.target)
+		}
+	} else {
+		r.writeOrdinaryTable(attached, sequence)
+	}
+	for _, index := range plan.copiedIndexes {
+		r.execute("DROP TABLE IF EXISTS main." + quote(index.name))
+		r.writeSearchIndex(index, index.name)
+		r.report.SearchIndexes = append(r.report.SearchIndexes, index.name)
+	}
+	for _, name := range plan.rebuiltIndexes {
+		r.rebuildSearchIndex(name)
+		r.report.SearchIndexes = append(r.report.SearchIndexes, name)
+	}
+	if r.sourceIndex != nil {
+		r.report.RowCount = r.countRows(r.target)
+	}
+	r.report.OrphanCount = orphans.countNew(r.request.AllowOrphans)
+}
+
+// countRows avoids a scan of an FTS5 table, which may be unable to list its rows or to read its content.
+func (s *session) countRows(name string) int64 {
+	objects := s.readSchema("main")
+	if index := findSearchIndex(objects.listSearchIndexes(), name); index != nil && index.kind != spatialIndex && index.kind != storedText {
+		if name += "_docsize"; objects.findObject(name, kindTable) == nil {
+			return 0
+		}
+	}
+	return s.queryInteger("SELECT count(*) FROM main." + quote(name))
+}
+
+func (r *tableRestore) writeOrdinaryTable(attached schema, sequence int64) {
+	live := r.readSchema("main")
+	create := func(object schemaObject, nameKinds ...string) string {
+		name := object.name
+		if r.isRenamed() {
+			name = r.target + "_" + object.name
+		}
+		for number, base := 2, name; live.findObject(name, nameKinds...) != nil; number++ {
+			name = fmt.Sprintf("%s_%d", base, number)
+		}
+		if live = append(live, schemaObject{kind: object.kind, name: name}); name == object.name {
+			r.execute(object.qualify("main"))
+		} else {
+			r.execute(object.buildCreation("main", name))
+		}
+		return name
+	}
+	r.execute(attached[0].qualify("main"))
+	live = append(live, attached[0])
+	for _, object := range attached.listAttached(kindIndex, r.target) {
+		r.report.Indexes = append(r.report.Indexes, create(object, kindTable, kindView, kindIndex))
+	}
+	staged := r.copies[r.source.name]
+	r.writeCopy(staged, r.target)
+	r.report.RowCount = staged.rowCount
+	if hasKeyword(r.source.sql, "autoincrement") {
+		r.raiseSequence(r.target, sequence)
+	}
+	for _, object := range attached.listAttached(kindTrigger, r.target) {
+		r.report.Triggers = append(r.report.Triggers, create(object, kindTrigger))
+	}
+}
+
+// writeSearchIndex creates a virtual table of the past state as name, and replaces the content of its shadow tables.
+func (r *tableRestore) writeSearchIndex(index *searchIndex, name string) {
+	if name == index.name {
+		r.execute(index.qualify("main"))
+	} else {
+		r.execute(index.buildCreation("main", name))
+	}
+	for _, shadow := range index.shadows {
+		staged, target := r.copies[shadow], name+shadow[len(index.name):]
+		if staged == nil {
+			r.setError(failure.Errorf(failure.Unavailable, "the database is unchanged, because its schema changed during the restore"))
+			return
+		}
+		r.execute("DELETE FROM main." + quote(target))
+		r.writeCopy(staged, target)
+	}
+}
