@@ -82,22 +82,7 @@ The fork keeps its name, tokens and expiry. The reset is one new transaction, so
   bilberry tenant reset shop-staging --timestamp "1h ago" --force`,
 		Args: checkArgumentCount,
 	}
-	addPointFlags(command)
-	force := command.Flags().Bool("force", false, "confirm that the fork's database is replaced")
-	return bindClusterAction(command, func(
-		ctx context.Context, cluster *client.Client, arguments []string,
-	) (commandOutput, error) {
-		point, err := parsePointFlags(command)
-		if err != nil {
-			return commandOutput{}, err
-		}
-		if !*force {
-			return commandOutput{}, newUsageError(
-				"this replaces the live database of %s; pass --force to reset it", arguments[0])
-		}
-		result, err := cluster.ResetFork(ctx, arguments[0], point)
-		return describeReplacement("Reset", result), err
-	})
+	return bindReplacement(command, "reset", "Reset", (*client.Client).RequestReset)
 }
 
 func listForkRows(status adminapi.ForkStatus) (rows [][]string) {

@@ -26,28 +26,40 @@ To restore into a file without a cluster, use "bilberry restore".`,
   bilberry tenant restore shop --txid 1234 --force`,
 		Args: checkArgumentCount,
 	}
+	return bindReplacement(command, "restore", "Restored", (*client.Client).RequestRestore)
+}
+
+// replacementPreview is the result of a dry run.
+type replacementPreview struct {
+	adminapi.Receipt
+	DiscardedCommitCount uint64 `json:"discarded_commit_count"`
+}
+
+// bindReplacement makes command replace the live database of its tenant, through send.
+func bindReplacement(
+	command *cobra.Command, verb, pastVerb string,
+	send func(*client.Client, context.Context, string, adminapi.RestoreRequest) (adminapi.RestoreResult, error),
+) *cobra.Command {
 	addPointFlags(command)
 	force := command.Flags().Bool("force", false, "confirm that the live database is replaced")
-	dryRun := command.Flags().Bool("dry-run", false, "only show the commit that the point selects")
+	dryRun := command.Flags().Bool("dry-run", false, "only show the commit that the point selects, and how many would be discarded")
 	return bindClusterAction(command, func(ctx context.Context, cluster *client.Client, arguments []string) (commandOutput, error) {
 		name := arguments[0]
 		point, err := parsePointFlags(command)
 		if err != nil {
 			return commandOutput{}, err
 		}
-		if *dryRun || !*force {
-			receipt, err := cluster.ResolvePoint(ctx, name, point)
-			if err == nil && !*dryRun {
-				err = newUsageError("this replaces the live database of %s with %s; pass --force to restore it", name, formatReceipt(receipt))
-			}
-			return newOutput(receipt, "Would restore %s to %s\n", name, formatReceipt(receipt)), err
+		request := adminapi.RestoreRequest{Point: adminapi.NewPoint(point), DryRun: *dryRun || !*force}
+		result, err := send(cluster, ctx, name, request)
+		receipt, discarded := formatReceipt(result.Receipt), formatCount(int(result.DiscardedCommitCount), "commit")
+		if !request.DryRun {
+			return newOutput(result, "%s %s.\nReceipt: %s\nDiscarded: %s\nUndo with: bilberry tenant restore %[2]s --txid %[5]d --force\n",
+				pastVerb, result.Name, receipt, discarded, result.UndoTxid), err
 		}
-		result, err := cluster.RestoreTenant(ctx, name, point)
-		return describeReplacement("Restored", result), err
+		if err == nil && !*dryRun {
+			err = newUsageError("this replaces the live database of %s with %s, and discards %s; pass --force to %s it", name, receipt, discarded, verb)
+		}
+		preview := replacementPreview{result.Receipt, result.DiscardedCommitCount}
+		return newOutput(preview, "Would %s %s to %s\nWould discard: %s\n", verb, name, receipt, discarded), err
 	})
-}
-
-func describeReplacement(verb string, result adminapi.RestoreResult) commandOutput {
-	return newOutput(result, "%s %s.\nReceipt: %s\nUndo with: bilberry tenant restore %[2]s --txid %[4]d --force\n",
-		verb, result.Name, formatReceipt(result.Receipt), result.UndoTxid)
 }

@@ -146,6 +146,7 @@ func TestRestoreToAHeldMarkOutlastsTheMarkAndCanBeUndone(t *testing.T) {
 		restored, err := f.admin.RestoreTenant(f.ctx, name, releasePoint)
 		require.NoError(f.t, err)
 		require.Equal(f.t, mark.Receipt, restored.Receipt)
+		require.EqualValues(f.t, 5, restored.DiscardedCommitCount)
 		f.requireExport(name, mark.Receipt.Checksum)
 
 		f.requireSuccess(f.admin.DeleteMark(f.ctx, name, mark.Name, false))
@@ -301,6 +302,8 @@ func TestMarkCallsRefuseBadInputAndTheLimit(t *testing.T) {
 		}
 		_, err := f.admin.ForkTenant(f.ctx, name, "copy", chain.Point{Mark: "absent"})
 		f.requireCode(failure.NotFound, err)
+		_, err = client.Call[any](f.ctx, f.admin, http.MethodPost, "/db/shop/v2/pipeline?mark=release", map[string]any{"requests": []any{}})
+		f.requireCode(failure.InvalidRequest, err)
 		f.requireSuccess(f.admin.DeleteMark(f.ctx, name, mark.Name, true))
 
 		for index := range manifest.MaxMarkCount - 1 {

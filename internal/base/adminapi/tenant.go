@@ -151,14 +151,6 @@ type Segment struct {
 	SizeBytes int64 `json:"size_bytes"`
 }
 
-// RestoreResult is the status after an in-place restore. Receipt identifies the
-// restored point, and UndoTxid is the last txid before the restore.
-type RestoreResult struct {
-	TenantStatus
-	UndoTxid chain.Txid `json:"undo_txid"`
-	Receipt  Receipt    `json:"receipt"`
-}
-
 // VerifyResult is the outcome of checking every retained object of a tenant.
 type VerifyResult struct {
 	OK         bool                `json:"ok"`

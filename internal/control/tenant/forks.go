@@ -89,21 +89,20 @@ func describeFork(current *manifest.Manifest) adminapi.ForkStatus {
 	return status
 }
 
-// Reset is RestoreUnlessDeleted for a point of the fork's source. mayUseDeleted allows a source that is deleted.
-func (t *Tenant) Reset(
-	ctx context.Context, point chain.Point, mayUseDeleted bool,
-) (restored chain.Position, undoTxid chain.Txid, err error) {
+// Reset is Restore for a point of the fork's source. It never undeletes the fork.
+func (t *Tenant) Reset(ctx context.Context, parameters adminapi.RestoreParameters) (outcome adminapi.RestoreResult, _ error) {
+	point := parameters.Point
 	origin, isFork := t.getBackup().Manifest().FindOrigin()
 	if !isFork {
-		return restored, 0, failure.Errorf(failure.InvalidRequest, "tenant %q is not a fork, so it has no source", t.name)
+		return outcome, failure.Errorf(failure.InvalidRequest, "tenant %q is not a fork, so it has no source", t.name)
 	}
 	if err := t.host.checkMarksSupported(); err != nil && point.Mark != "" {
-		return restored, 0, err
+		return outcome, err
 	}
 	source := ownercall.Reference{Name: origin.TenantName, ID: origin.Tenant}
-	return t.restoreFrom(ctx, t.refuseUndeletion(func(ctx context.Context) (*restore.Reader, chain.Position, error) {
+	return t.restoreFrom(ctx, parameters, t.refuseUndeletion(func(ctx context.Context) (*restore.Reader, chain.Position, error) {
 		resolved, err := t.host.forks.ResolveBase(ctx, source, point)
-		if err == nil && resolved.Manifest.IsDeleted() && !mayUseDeleted {
+		if err == nil && resolved.Manifest.IsDeleted() && !parameters.MayUseDeleted {
 			err = failure.Errorf(failure.Conflict, "the source %q of fork %q is deleted", source.Name, t.name)
 		}
 		if err != nil {

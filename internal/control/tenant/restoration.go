@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"bilberry.dev/bilberry/internal/backup/restore"
+	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/parallel"
@@ -25,15 +26,13 @@ import (
 // generationTimeout bounds the time for which writers wait while an in-place restore starts its generation.
 const generationTimeout = 20 * time.Second
 
-// Restore commits one transaction after which the database equals point, and
-// undeletes the tenant. undoTxid is the last txid before that transaction.
-func (t *Tenant) Restore(ctx context.Context, point chain.Point) (restored chain.Position, undoTxid chain.Txid, err error) {
-	return t.restoreFrom(ctx, t.newPointResolver(point))
-}
-
-// RestoreUnlessDeleted is Restore for a caller who may not undelete the tenant.
-func (t *Tenant) RestoreUnlessDeleted(ctx context.Context, point chain.Point) (restored chain.Position, undoTxid chain.Txid, err error) {
-	return t.restoreFrom(ctx, t.refuseUndeletion(t.newPointResolver(point)))
+// Restore commits one transaction after which the database equals the point of parameters.
+func (t *Tenant) Restore(ctx context.Context, parameters adminapi.RestoreParameters) (adminapi.RestoreResult, error) {
+	resolve := t.newPointResolver(parameters.Point)
+	if !parameters.MayUseDeleted {
+		resolve = t.refuseUndeletion(resolve)
+	}
+	return t.restoreFrom(ctx, parameters, resolve)
 }
 
 func (t *Tenant) newPointResolver(point chain.Point) targetResolver {
@@ -58,31 +57,49 @@ type targetResolver func(context.Context) (*restore.Reader, chain.Position, erro
 
 // restoreFrom is Restore for the position that resolve returns.
 func (t *Tenant) restoreFrom(
-	ctx context.Context, resolve targetResolver,
-) (restored chain.Position, undoTxid chain.Txid, err error) {
+	ctx context.Context, parameters adminapi.RestoreParameters, resolve targetResolver,
+) (outcome adminapi.RestoreResult, err error) {
+	key := parameters.IdempotencyKey
+	releaseKey, err := t.reserveRestoreKey(key)
+	if err != nil {
+		return outcome, err
+	}
+	defer releaseKey()
 	isUndeletion, target := t.IsDeleted(), restoreTarget{tenant: t}
+	if repeated, err := t.findRepeatedRestore(ctx, parameters); err != nil {
+		return outcome, err
+	} else if repeated != nil {
+		return *repeated, nil
+	}
 	// A running task refuses deletions and moves, so the wait for an unpublished point precedes it.
 	if target.reader, target.position, err = resolve(ctx); err != nil {
-		return restored, 0, err
+		return outcome, err
 	}
 	if err := t.checkLifetime(ctx); err != nil {
-		return restored, 0, err
+		return outcome, err
+	}
+	if parameters.IsDryRun {
+		outcome = t.describeRestore(target.newRecord(t.log.DurableTxid(), key))
+		outcome.DryRun = true
+		return outcome, t.confirmServing(ctx)
 	}
 	if !t.restores.tryBeginTask() {
-		return restored, 0, failure.Errorf(failure.Conflict, "tenant %q: %w", t.name, action.RefusalError(lifecycle.TaskRunning))
+		return outcome, failure.Errorf(failure.Conflict, "tenant %q: %w", t.name, action.RefusalError(lifecycle.TaskRunning))
 	}
 	defer t.restores.endTask()
 	if isUndeletion {
 		defer t.startNameMarkerUpdate()
 	}
-	for options := (restoreOptions{isUndeletion, !isUndeletion, !isUndeletion}); ; {
-		switch undoTxid, err = t.runRestoration(ctx, target, options); {
+	for options := (restoreOptions{isUndeletion, !isUndeletion, !isUndeletion, key}); ; {
+		switch undoTxid, err := t.runRestoration(ctx, target, options); {
 		case errors.Is(err, errStandbyFailed) && options.mayUseStandby:
 			options.mayUseStandby = false
 		case errors.Is(err, errSwitchRefused) && options.maySwitch:
 			options.maySwitch = false
+		case err != nil:
+			return outcome, err
 		default:
-			return target.position, undoTxid, err
+			return t.describeRestore(target.newRecord(undoTxid, key)), nil
 		}
 	}
 }
@@ -92,6 +109,7 @@ type restoreOptions struct {
 	// isUndeletion is set if the tenant was deleted when the request arrived.
 	isUndeletion             bool
 	mayUseStandby, maySwitch bool
+	idempotencyKey           string
 }
 
 func (t *Tenant) runRestoration(ctx context.Context, target restoreTarget, options restoreOptions) (undoTxid chain.Txid, err error) {
@@ -269,6 +287,9 @@ func (r *restoration) preserveState(ctx context.Context) (err error) {
 	} else {
 		err = stopWriters()
 	}
+	if err == nil {
+		err = r.storePendingRecord(ctx)
+	}
 	if err != nil {
 		cancel(err)
 	}
@@ -314,6 +335,7 @@ func (r *restoration) overwriteDatabase(ctx context.Context) (lifecycle.Event, e
 	default:
 		if err = (commitGate{r.tenant}).Confirm(ctx, after.Txid, true); err == nil {
 			ownership.RecordConfirmedTxid(after.Txid)
+			r.tenant.recordCommittedRestore(r.target.newRecord(r.undoTxid, r.options.idempotencyKey))
 		}
 		return action.ClassifyError(err)
 	}

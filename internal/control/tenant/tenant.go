@@ -39,6 +39,7 @@ type Tenant struct {
 	dormancy  dormancyTimer
 
 	restores, rebalancing taskExclusion
+	restoreRecords        restoreRecords
 
 	// hasHeldName is set once the name is known to have referred to the tenant, which that of a refused creation never did.
 	hasHeldName atomic.Bool

@@ -99,11 +99,8 @@ type Tenant interface {
 	RestoreToFile(ctx context.Context, point chain.Point) (vfs.File, chain.Position, error)
 
 	Sync(ctx context.Context) error
-	// Restore restores point in place, undeleting the tenant if necessary. It returns the
-	// position that point resolved to, and the last txid before the restore.
-	Restore(ctx context.Context, point chain.Point) (restored chain.Position, undoTxid chain.Txid, err error)
-	// RestoreUnlessDeleted is Restore without undeletion.
-	RestoreUnlessDeleted(ctx context.Context, point chain.Point) (restored chain.Position, undoTxid chain.Txid, err error)
+	// Restore restores a point in place. The result has no status.
+	Restore(ctx context.Context, parameters adminapi.RestoreParameters) (adminapi.RestoreResult, error)
 	Snapshot(ctx context.Context) error
 	Compact(ctx context.Context) error
 	Verify(ctx context.Context, request adminapi.VerifyRequest) (adminapi.VerifyResult, error)

@@ -3,12 +3,10 @@ package admin
 import (
 	"context"
 	"errors"
-	"time"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
-	"bilberry.dev/bilberry/internal/base/timestamp"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/peer"
 	"bilberry.dev/bilberry/internal/format/manifest"
@@ -24,8 +22,8 @@ const forkMethod peer.Method[ForkRequest, adminapi.ForkResult] = "fork"
 type ForkRelations interface {
 	// ListForks returns a page of live forks. If tokenID is not empty, it has only those that this token made.
 	ListForks(ctx context.Context, tokenID, cursor string, limit int) (adminapi.TenantList, error)
-	// Reset is Tenant.Restore for a point of the fork's source. mayUseDeleted allows a source that is deleted.
-	Reset(ctx context.Context, point chain.Point, mayUseDeleted bool) (chain.Position, chain.Txid, error)
+	// Reset is Tenant.Restore for a point of the fork's source.
+	Reset(ctx context.Context, parameters adminapi.RestoreParameters) (adminapi.RestoreResult, error)
 }
 
 func serveForkList(c *gateway.Call, source Tenant) error {
@@ -34,24 +32,6 @@ func serveForkList(c *gateway.Call, source Tenant) error {
 		return err
 	}
 	return c.WriteResult(source.ListForks(c.GetContext(), c.Identity.TokenID, c.Query.Get("cursor"), limit))
-}
-
-// maxLifetime keeps an expiry within the range of chain.Time.
-const maxLifetime = 3650 * 24 * time.Hour
-
-// parseLifetime returns zero for an empty expiresIn.
-func parseLifetime(expiresIn string) (time.Duration, error) {
-	if expiresIn == "" {
-		return 0, nil
-	}
-	lifetime, err := timestamp.ParseDuration(expiresIn)
-	if err == nil && (lifetime < time.Second || lifetime > maxLifetime) {
-		err = errors.New("expected a duration from 1s to 3650d, such as 2h or 7d")
-	}
-	if err != nil {
-		return 0, failure.Errorf(failure.InvalidRequest, "expires_in is %.100q, %w", expiresIn, err)
-	}
-	return lifetime, nil
 }
 
 func (h *Handler) buildForkRequest(c *gateway.Call, source Tenant, body adminapi.ForkRequest) (request ForkRequest, err error) {
@@ -71,7 +51,7 @@ func (h *Handler) buildForkRequest(c *gateway.Call, source Tenant, body adminapi
 		}
 		request.Point = chain.AtTxid(position.Txid)
 	}
-	request.Lifetime, err = parseLifetime(body.ExpiresIn)
+	request.Lifetime, err = adminapi.ParseLifetime(body.ExpiresIn)
 	if err != nil {
 		return request, err
 	}

@@ -24,7 +24,7 @@ func (h *Handler) serveCreateMark(c *gateway.Call, tenant Tenant) error {
 		return err
 	}
 	point, pointErr := body.ToChain()
-	lifetime, err := parseLifetime(body.ExpiresIn)
+	lifetime, err := adminapi.ParseLifetime(body.ExpiresIn)
 	if err = errors.Join(adminapi.ValidateMarkName(body.Name), pointErr, err); err != nil {
 		return err
 	}

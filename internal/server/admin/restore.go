@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
-	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/server/gateway"
 )
 
@@ -16,40 +15,42 @@ func (h *Handler) serveRestore(c *gateway.Call, tenant Tenant) error {
 	if keepDeleted && tenant.IsDeleted() {
 		return gateway.NewDeletedError(c.TenantName)
 	}
-	restore := tenant.RestoreUnlessDeleted
-	if c.Identity.Admin && !keepDeleted {
-		restore = tenant.Restore
-	}
-	return h.serveReplacement(c, tenant, func(ctx context.Context, point chain.Point) (chain.Position, chain.Txid, error) {
-		restored, undoTxid, err := restore(ctx, point)
-		return restored, undoTxid, h.explainPointError(ctx, c, point, err)
+	return h.serveReplacement(c, tenant, func(ctx context.Context, parameters adminapi.RestoreParameters) (adminapi.RestoreResult, error) {
+		parameters.MayUseDeleted = parameters.MayUseDeleted && !keepDeleted
+		outcome, err := tenant.Restore(ctx, parameters)
+		return outcome, h.explainPointError(ctx, c, parameters.Point, err)
 	})
 }
 
 // serveReplacement serves a call that replaces the content of tenant with that of a point.
 func (h *Handler) serveReplacement(
-	c *gateway.Call, tenant Tenant, replace func(context.Context, chain.Point) (chain.Position, chain.Txid, error),
+	c *gateway.Call, tenant Tenant, replace func(context.Context, adminapi.RestoreParameters) (adminapi.RestoreResult, error),
 ) error {
-	var body adminapi.Point
+	var body adminapi.RestoreRequest
 	if err := c.DecodeBody(&body); err != nil {
 		return err
 	}
-	point, err := body.ToChain()
+	parameters, err := body.ToParameters()
 	if err != nil {
 		return err
 	}
-	return h.operations.RunOnce(c, func(ctx context.Context) (any, error) {
+	parameters.MayUseDeleted = c.Identity.Admin
+	return h.operations.RunOnce(c, func(ctx context.Context) (_ any, err error) {
 		var result adminapi.RestoreResult
-		details := gateway.AuditDetails{"request": body}
-		err := h.gateway.AuditLog.RunAudited(c, details, func() error {
-			position, undoTxid, err := replace(ctx, point)
-			h.recordPeriod(tenant.ID(), tenant.GetOwnership())
-			if err == nil {
-				result.Receipt, result.UndoTxid = adminapi.NewReceipt(position), undoTxid
-				details["receipt"], details["undo_txid"] = result.Receipt, undoTxid
-			}
-			return err
-		})
+		if parameters.IsDryRun {
+			result, err = replace(ctx, parameters)
+		} else {
+			details := gateway.AuditDetails{"request": body}
+			err = h.gateway.AuditLog.RunAudited(c, details, func() (err error) {
+				result, err = replace(ctx, parameters)
+				h.recordPeriod(tenant.ID(), tenant.GetOwnership())
+				if err == nil {
+					details["receipt"], details["undo_txid"] = result.Receipt, result.UndoTxid
+					details["discarded_commit_count"] = result.DiscardedCommitCount
+				}
+				return err
+			})
+		}
 		if err == nil {
 			result.TenantStatus, err = h.getStatusAfterChange(ctx, c.TenantName, tenant)
 		}
@@ -58,7 +59,5 @@ func (h *Handler) serveReplacement(
 }
 
 func (h *Handler) serveReset(c *gateway.Call, fork Tenant) error {
-	return h.serveReplacement(c, fork, func(ctx context.Context, point chain.Point) (chain.Position, chain.Txid, error) {
-		return fork.Reset(ctx, point, c.Identity.Admin)
-	})
+	return h.serveReplacement(c, fork, fork.Reset)
 }

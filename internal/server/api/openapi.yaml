@@ -191,7 +191,7 @@ paths:
       operationId: reset
       summary: Give a fork the content of a point of its source, as one new transaction. The token that made it suffices.
       parameters: *async
-      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/Point"}}}}
+      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/RestoreRequest"}}}}
       responses:
         "200": {description: Reset., content: {application/json: {schema: {$ref: "#/components/schemas/RestoreResult"}}}}
         "202": *operation
@@ -205,7 +205,7 @@ paths:
         - {$ref: "#/components/parameters/prefer"}
         - *expected_id
         - {name: keep_deleted, in: query, description: Fail with tenant_not_found instead of undeleting a deleted tenant., schema: {type: boolean}}
-      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/Point"}}}}
+      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/RestoreRequest"}}}}
       responses:
         "200": {description: Restored., content: {application/json: {schema: {$ref: "#/components/schemas/RestoreResult"}}}}
         "202": *operation
@@ -682,10 +682,24 @@ components:
           properties:
             receipt: *receipt
             token: {type: string, description: An owner token for the fork if an owner token made the call.}
+    RestoreRequest:
+      allOf:
+        - {$ref: "#/components/schemas/Point"}
+        - type: object
+          properties:
+            dry_run: {type: boolean, description: Change nothing and return what the call would.}
+            idempotency_key: {type: string, maxLength: 64, description: A call with the key of one of the tenant's last 64 restores returns that result and changes nothing.}
     RestoreResult:
       allOf:
         - *tenant_status
-        - {type: object, required: [undo_txid, receipt], properties: {undo_txid: *integer, receipt: *receipt}}
+        - type: object
+          required: [undo_txid, receipt, discarded_commit_count]
+          properties:
+            undo_txid: *integer
+            receipt: *receipt
+            discarded_commit_count: {type: integer, format: int64, description: The commits that led to undo_txid but not to the point.}
+            dry_run: {type: boolean}
+            repeated: {type: boolean, description: An earlier call with the idempotency_key had this result.}
     MarkRequest:
       allOf:
         - {$ref: "#/components/schemas/Point"}

@@ -29,5 +29,10 @@ func (c *Client) ListForks(ctx context.Context, source string) ([]adminapi.Tenan
 
 // ResetFork gives the fork name the content that its source has at point.
 func (c *Client) ResetFork(ctx context.Context, name string, point chain.Point) (adminapi.RestoreResult, error) {
-	return Call[adminapi.RestoreResult](ctx, c, http.MethodPost, getTenantPath(name)+"/reset", adminapi.NewPoint(point))
+	return c.RequestReset(ctx, name, adminapi.RestoreRequest{Point: adminapi.NewPoint(point)})
+}
+
+// RequestReset is ResetFork with every option.
+func (c *Client) RequestReset(ctx context.Context, name string, request adminapi.RestoreRequest) (adminapi.RestoreResult, error) {
+	return Call[adminapi.RestoreResult](ctx, c, http.MethodPost, getTenantPath(name)+"/reset", request)
 }

@@ -67,7 +67,12 @@ func (c *Client) SyncTenant(ctx context.Context, name string) (adminapi.TenantSt
 
 // RestoreTenant restores a tenant in place.
 func (c *Client) RestoreTenant(ctx context.Context, name string, point chain.Point) (adminapi.RestoreResult, error) {
-	return Call[adminapi.RestoreResult](ctx, c, http.MethodPost, getTenantPath(name)+"/restore", adminapi.NewPoint(point))
+	return c.RequestRestore(ctx, name, adminapi.RestoreRequest{Point: adminapi.NewPoint(point)})
+}
+
+// RequestRestore is RestoreTenant with every option.
+func (c *Client) RequestRestore(ctx context.Context, name string, request adminapi.RestoreRequest) (adminapi.RestoreResult, error) {
+	return Call[adminapi.RestoreResult](ctx, c, http.MethodPost, getTenantPath(name)+"/restore", request)
 }
 
 // SnapshotTenant returns once a new generation has its snapshot.

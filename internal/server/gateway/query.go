@@ -57,7 +57,7 @@ func (c *Call) CheckSQLQuery() error {
 		name, value, _ := strings.Cut(pair, "=")
 		name, _ = url.QueryUnescape(name) // A malformed name is judged by its value.
 		mayBePoint := value != "" && value[0] >= '0' && value[0] <= '9' && !slices.Contains(driverOptions, strings.ToLower(name))
-		if mayBePoint || slices.Contains([]string{"txid", "timestamp", "expected_id"}, strings.ToLower(name)) {
+		if mayBePoint || slices.Contains([]string{"txid", "timestamp", "mark", "expected_id"}, strings.ToLower(name)) {
 			return failure.Errorf(failure.InvalidRequest,
 				"query parameter %q does not apply to SQL; to read a past point, use the path /db/NAME@POINT/", name)
 		}

@@ -31,6 +31,6 @@ func (t *Tenant) ListForks(context.Context, string, string, int) (adminapi.Tenan
 	return adminapi.TenantList{}, nil
 }
 
-func (t *Tenant) Reset(ctx context.Context, point chain.Point, _ bool) (chain.Position, chain.Txid, error) {
-	return t.Restore(ctx, point)
+func (t *Tenant) Reset(ctx context.Context, parameters adminapi.RestoreParameters) (adminapi.RestoreResult, error) {
+	return t.Restore(ctx, parameters)
 }

@@ -100,13 +100,12 @@ func (f *Tenant) RestoreToFile(_ context.Context, point chain.Point) (vfs.File, 
 	return file, ResolveFakePoint(point), err
 }
 
-func (f *Tenant) Restore(ctx context.Context, point chain.Point) (chain.Position, chain.Txid, error) {
-	f.DeletedAt.Store(nil)
-	return ResolveFakePoint(point), 99, f.Cluster.runJob(ctx)
-}
-
-func (f *Tenant) RestoreUnlessDeleted(ctx context.Context, point chain.Point) (chain.Position, chain.Txid, error) {
-	return ResolveFakePoint(point), 99, f.Cluster.runJob(ctx)
+func (f *Tenant) Restore(ctx context.Context, parameters adminapi.RestoreParameters) (adminapi.RestoreResult, error) {
+	if parameters.MayUseDeleted && !parameters.IsDryRun {
+		f.DeletedAt.Store(nil)
+	}
+	receipt := adminapi.NewReceipt(ResolveFakePoint(parameters.Point))
+	return adminapi.RestoreResult{UndoTxid: 99, Receipt: receipt, DryRun: parameters.IsDryRun}, f.Cluster.runJob(ctx)
 }
 
 func (f *Tenant) Verify(context.Context, adminapi.VerifyRequest) (adminapi.VerifyResult, error) {
