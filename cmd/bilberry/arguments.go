@@ -53,7 +53,7 @@ func validateNames(command *cobra.Command, arguments []string) error {
 }
 
 // pathFlagPattern matches the names of the flags whose value is a local path.
-var pathFlagPattern = regexp.MustCompile(`^(config|cluster|output|binary|fault-log|dir|.*-dir|directory|.*-directory|.*-file)$`)
+var pathFlagPattern = regexp.MustCompile(`^(config|cluster|output|binary|fault-log|journal|names|dir|.*-dir|directory|.*-directory|.*-file)$`)
 
 // checkLocationFlags refuses a path that a shell has not expanded. It also refuses an empty path or URL, so that an
 // unset shell variable does not select the default cluster, store, token or directory.

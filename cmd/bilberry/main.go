@@ -26,7 +26,7 @@ func newRootCommand() *cobra.Command {
 	root.PersistentFlags().Bool("json", false, "print results and errors as JSON")
 	root.AddCommand(
 		newAgentCommand(), newBenchCommand(), newCheckCommand(), newClusterCommand(), newDevCommand(), newDoctorCommand(), newEmulatorCommand(),
-		newInspectCommand(), newNodeCommand(), newRestoreCommand(), newSQLCommand(), newStoreCommand(), newTenantCommand(),
+		newFleetCommand(), newInspectCommand(), newNodeCommand(), newRestoreCommand(), newSQLCommand(), newStoreCommand(), newTenantCommand(),
 		newTokenCommand(), newVerifyCommand(), newVersionCommand(),
 	)
 	return root
