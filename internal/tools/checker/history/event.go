@@ -17,6 +17,7 @@ const (
 	KindVacuum         Kind = "vacuum"
 	KindRead           Kind = "read"
 	KindPastRead       Kind = "past_read"
+	KindDiff           Kind = "diff"
 	KindExport         Kind = "export"
 	KindStatus         Kind = "status"
 	KindPosition       Kind = "position"
@@ -95,6 +96,8 @@ type Event struct {
 	// OperationID determines the SQL of a write, or the content of an import.
 	OperationID int64 `json:"operation_id,omitempty"`
 	Point       Point `json:"point,omitzero"`
+	// FromTxid is the first point of a diff, and Point the second.
+	FromTxid int64 `json:"from_txid,omitempty"`
 	// SourceTxid is the txid of its source to which a fork is reset.
 	SourceTxid int64 `json:"source_txid,omitempty"`
 	// Name is that of the fork, destination or removed node, fault, damage action or liveness condition.

@@ -14,6 +14,7 @@ type Reply struct {
 	// Ledger holds the latest writes in the state, newest first.
 	Ledger      []LedgerRow  `json:"ledger,omitempty"`
 	File        *File        `json:"file,omitempty"`
+	Diff        Diff         `json:"diff,omitzero"`
 	Status      *Status      `json:"status,omitempty"`
 	Generations []Generation `json:"generations,omitempty"`
 	Damaged     []Error      `json:"damaged,omitempty"`
@@ -33,6 +34,12 @@ type Receipt struct {
 type LedgerRow struct {
 	Txid        int64 `json:"txid"`
 	OperationID int64 `json:"id"`
+}
+
+// Diff summarizes the changes of all pages of a diff.
+type Diff struct {
+	ChangeCount int    `json:"change_count"`
+	Hash        string `json:"hash"`
 }
 
 // File describes a database file.

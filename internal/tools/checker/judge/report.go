@@ -49,6 +49,8 @@ type Report struct {
 	// UndeterminedRestoreCount counts the restored files that have no expected content, because
 	// damage destroyed an earlier txid that no reply explains. RestoreCount excludes them.
 	UndeterminedRestoreCount int `json:"undetermined_restore_count"`
+	// DiffCount counts the diffs that were compared with the replayed SQL.
+	DiffCount int `json:"diff_count"`
 	// TimestampCount counts the timestamp answers that were proved exact.
 	TimestampCount int `json:"timestamp_count"`
 	// DamageFailureCount counts the requests that failed and named an object that the checker damaged.

@@ -16,6 +16,9 @@ type State struct {
 	// IsHashRequired makes Replay set ContentHash.
 	IsHashRequired bool
 	ContentHash    string
+	// AreRowHashesRequired makes Replay set RowHashes.
+	AreRowHashesRequired bool
+	RowHashes            map[RowKey]string
 
 	write    history.LedgerRow
 	parent   *State
@@ -50,6 +53,11 @@ func Replay(root *State) error {
 func replaySubtree(connection *sqlite3.Conn, state *State) (err error) {
 	if state.IsHashRequired {
 		if state.ContentHash, _, err = hashContent(connection, "main"); err != nil {
+			return err
+		}
+	}
+	if state.AreRowHashesRequired {
+		if state.RowHashes, err = readRowHashes(connection); err != nil {
 			return err
 		}
 	}
