@@ -22,9 +22,6 @@ import (
 // ReadDiff passes deliver a page of the rows that differ between two points. It reads the backup, so the tenant may be
 // deleted. The diff stays open for the next page, like a point of past SQL, and a cursor also resumes on another node.
 func (t *Tenant) ReadDiff(ctx context.Context, query adminapi.DiffQuery, deliver func(adminapi.DiffPage) error) error {
-	if err := t.AdmitRequest(ctx); err != nil {
-		return err
-	}
 	memory := t.host.Resources.Memory.NewReservation(t.share)
 	defer memory.Release()
 	request := rowdiff.PageRequest{Limit: query.Limit, IsSQL: query.IsSQL, Memory: memory}

@@ -84,6 +84,8 @@ func TestScriptsGiveTheSecondState(t *testing.T) {
 		"texts": {"CREATE TABLE t(a)", "INSERT INTO t VALUES (char(13, 10)), (CAST(x'ff00' AS TEXT)), (''), (x''), (-0.0), (-9223372036854775808), (char(65535))"},
 		"UTF-16 texts": {"PRAGMA encoding='UTF-16be'; CREATE TABLE t(a)",
 			"INSERT INTO t VALUES (char(13, 128512)), (CAST(x'0041d800' AS TEXT)), (CAST(x'ffff' AS TEXT))"},
+		"defaults": {"CREATE TABLE t(a); INSERT INTO t VALUES (1)", `ALTER TABLE t ADD b DEFAULT (-2.0); ALTER TABLE t ADD c TEXT DEFAULT 0x10;
+			ALTER TABLE t ADD d DEFAULT "quoted"; ALTER TABLE t ADD e DEFAULT (CAST('a' AS BLOB)); CREATE TABLE u(a DEFAULT (random()))`},
 		"counters": {"CREATE TABLE t(id INTEGER PRIMARY KEY AUTOINCREMENT); INSERT INTO t VALUES (9)", "INSERT INTO t VALUES (20); DELETE FROM t; ANALYZE"},
 		"virtual tables": {"CREATE VIRTUAL TABLE a_search USING fts5(a); INSERT INTO a_search VALUES ('word7'); CREATE VIRTUAL TABLE r USING rtree_i32(id, a, b, c, d); " +
 			"INSERT INTO r VALUES (1, 1, 2, 3, 4); CREATE VIRTUAL TABLE unchanged USING fts5(a, content='')",

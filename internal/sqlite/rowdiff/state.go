@@ -16,9 +16,9 @@ import (
 const (
 	// readConcurrency lets the scattered pages of a few hundred commits share a round trip to the store.
 	readConcurrency = 256
-	// Pages at most maxGapBytes apart are read together, up to maxRunBytes.
-	maxGapBytes = 16 << 10
-	maxRunBytes = 256 << 10
+	// Pages at most maxGapPageCount apart are read together, up to maxRunBytes.
+	maxGapPageCount = 4
+	maxRunBytes     = 256 << 10
 )
 
 // state is one of the two databases. Without a source it is empty.
@@ -82,7 +82,7 @@ func (s *state) readPages(ctx context.Context, numbers []uint32) (map[uint32][]b
 	countBytes := func(firstIndex, lastIndex int) int { return int(numbers[lastIndex]-numbers[firstIndex]) * pageSize }
 	var runs [][2]int // the start and end index in numbers
 	for index := range numbers {
-		if index == 0 || countBytes(index-1, index)-pageSize > maxGapBytes || countBytes(runs[len(runs)-1][0], index) >= maxRunBytes {
+		if index == 0 || numbers[index]-numbers[index-1]-1 > maxGapPageCount || countBytes(runs[len(runs)-1][0], index) >= maxRunBytes {
 			runs = append(runs, [2]int{index})
 		}
 		runs[len(runs)-1][1] = index + 1

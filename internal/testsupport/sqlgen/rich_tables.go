@@ -45,7 +45,7 @@ var (
 	}
 	extraDefinitions = []string{
 		"", "REAL", "TEXT", "NUMERIC", "BLOB", "INT DEFAULT '7'", "REAL DEFAULT 3", "TEXT DEFAULT 1.50", "DEFAULT x'00ff'",
-		"DEFAULT (-2.0)", "VARCHAR(9) DEFAULT word", "DEFAULT TRUE",
+		"DEFAULT (-2.5)", "VARCHAR(9) DEFAULT word", "DEFAULT TRUE",
 	}
 )
 
