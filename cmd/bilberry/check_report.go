@@ -59,6 +59,7 @@ func formatCheckTotals(reports []*judge.Report) string {
 		{"Restores equal to the replayed SQL", sumCounts(func(r *judge.Report) int { return r.RestoreCount })},
 		{"  also compared with an export's bytes", sumCounts(func(r *judge.Report) int { return r.ExportComparisonCount })},
 		{"Restores without an expected content", sumCounts(func(r *judge.Report) int { return r.UndeterminedRestoreCount })},
+		{"Commit summaries equal to the replayed SQL", sumCounts(func(r *judge.Report) int { return r.SummaryCount })},
 		{"Diffs equal to the replayed SQL", sumCounts(func(r *judge.Report) int { return r.DiffCount })},
 		{"Timestamp answers proved exact", sumCounts(func(r *judge.Report) int { return r.TimestampCount })},
 		{"Failures that named a damaged object", sumCounts(func(r *judge.Report) int { return r.DamageFailureCount })},

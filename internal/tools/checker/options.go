@@ -59,7 +59,7 @@ func NewDefaultOptions() Options {
 			RequestKinds: []history.Kind{
 				history.KindRead, history.KindExport, history.KindPosition, history.KindDownload, history.KindResolve, history.KindFork,
 				history.KindRestoreInPlace, history.KindSnapshot, history.KindCompact, history.KindVerify, history.KindMove,
-				history.KindPastRead, history.KindDiff, history.KindReset,
+				history.KindPastRead, history.KindDiff, history.KindCommits, history.KindReset,
 			},
 		},
 	}

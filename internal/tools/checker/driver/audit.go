@@ -76,7 +76,7 @@ func (d *Driver) auditLiveTenant(ctx context.Context, t *tenant) error {
 		return d.sendPastRead(ctx, t, newTxidPoint(t.commitTxid))
 	}
 	err := d.requireRequests(ctx, t, d.sendWrite, d.verifyTenant, d.syncTenant, d.exportTenant, restoreLatest, readLatestAsPast,
-		d.compactTenant, d.listGenerations)
+		d.compactTenant, d.listGenerations, d.listOwnCommits)
 	if err != nil {
 		return err
 	}

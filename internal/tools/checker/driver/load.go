@@ -51,6 +51,7 @@ func (d *Driver) listClientGroups(load Load) []clientGroup {
 		{d.bindRandomPoint(d.resolvePoint), load.RestoreRate / 4, 8, d.drawSkewedTenant},
 		{d.bindRandomPoint(d.sendPastRead), load.RestoreRate / 2, restorerCount, d.drawSkewedTenant},
 		{d.readDiff, load.RestoreRate / 2, restorerCount, d.drawSkewedTenant},
+		{d.searchCommits, load.RestoreRate / 2, restorerCount, drawAnyTenant},
 		{d.sendVacuum, 0.5, 2, d.drawSkewedTenant},
 		{d.appendRestore(d.snapshotTenant), 0.7, 3, drawOtherThanFirst},
 		{d.appendRestore(d.compactTenant), 0.7, 3, d.drawSkewedTenant},

@@ -17,6 +17,7 @@ const (
 	KindVacuum         Kind = "vacuum"
 	KindRead           Kind = "read"
 	KindPastRead       Kind = "past_read"
+	KindCommits        Kind = "commits"
 	KindDiff           Kind = "diff"
 	KindExport         Kind = "export"
 	KindStatus         Kind = "status"

@@ -14,6 +14,7 @@ type Reply struct {
 	// Ledger holds the latest writes in the state, newest first.
 	Ledger      []LedgerRow  `json:"ledger,omitempty"`
 	File        *File        `json:"file,omitempty"`
+	CommitLog   *CommitLog   `json:"commit_log,omitempty"`
 	Diff        Diff         `json:"diff,omitzero"`
 	Status      *Status      `json:"status,omitempty"`
 	Generations []Generation `json:"generations,omitempty"`

@@ -52,13 +52,14 @@ func judgeEvents(header history.Header, events []*history.Event) (*Report, error
 	a.report.OverlappingDamageCount = history.CountOverlappingDamage(events)
 	a.buildTenants(events)
 	// A fork's events also describe its source's txids, so each pass covers all tenants.
-	a.runPasses((*tenant).collectFacts, (*tenant).buildStates, (*tenant).requireHashes, (*tenant).requireRowHashes)
+	a.runPasses((*tenant).collectFacts, (*tenant).buildStates, (*tenant).requireHashes, (*tenant).requireRowHashes,
+		(*tenant).requireSummaries)
 	if err := model.Replay(&a.root); err != nil {
 		return a.report, err
 	}
 	a.runPasses((*tenant).checkContents, (*tenant).checkRealTimeOrder, (*tenant).checkLinearizability, (*tenant).checkPositions,
 		(*tenant).checkTimestamps, (*tenant).checkRestores, (*tenant).checkDamageReports, (*tenant).checkLogRetention, (*tenant).checkGenerations)
-	a.runPasses((*tenant).checkDiffs)
+	a.runPasses((*tenant).checkDiffs, (*tenant).checkCommitLog)
 	a.checkLiveness()
 	a.checkCoverage()
 	return a.report, nil

@@ -16,6 +16,7 @@ const (
 	CheckLinearizability Check = "linearizability"
 	CheckContent         Check = "content"
 	CheckBytes           Check = "bytes"
+	CheckCommitLog       Check = "commit_log"
 	CheckPosition        Check = "position"
 	CheckTimestamp       Check = "timestamp"
 	CheckRestorable      Check = "restorable"
@@ -49,6 +50,8 @@ type Report struct {
 	// UndeterminedRestoreCount counts the restored files that have no expected content, because
 	// damage destroyed an earlier txid that no reply explains. RestoreCount excludes them.
 	UndeterminedRestoreCount int `json:"undetermined_restore_count"`
+	// SummaryCount counts the entries of the commit log that were compared with the replayed SQL.
+	SummaryCount int `json:"summary_count"`
 	// DiffCount counts the diffs that were compared with the replayed SQL.
 	DiffCount int `json:"diff_count"`
 	// TimestampCount counts the timestamp answers that were proved exact.

@@ -16,6 +16,9 @@ type State struct {
 	// IsHashRequired makes Replay set ContentHash.
 	IsHashRequired bool
 	ContentHash    string
+	// IsSummaryRequired makes Replay set Summary, which describes the last write.
+	IsSummaryRequired bool
+	Summary           history.Summary
 	// AreRowHashesRequired makes Replay set RowHashes.
 	AreRowHashesRequired bool
 	RowHashes            map[RowKey]string
@@ -84,9 +87,14 @@ func replayBranch(connection *sqlite3.Conn, state *State) error {
 	return connection.Exec("ROLLBACK TO branch; RELEASE branch")
 }
 
-func replayWrite(connection *sqlite3.Conn, state *State) error {
+func replayWrite(connection *sqlite3.Conn, state *State) (err error) {
 	statements := BuildWrite(state.write.OperationID, strconv.FormatInt(state.write.Txid, 10))
-	if err := connection.Exec(strings.Join(statements, ";")); err != nil {
+	if state.IsSummaryRequired {
+		state.Summary, err = summarizeWrite(connection, statements)
+	} else {
+		err = connection.Exec(strings.Join(statements, ";"))
+	}
+	if err != nil {
 		return fmt.Errorf("replay operation %d as txid %d: %w", state.write.OperationID, state.write.Txid, err)
 	}
 	return replaySubtree(connection, state)
