@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"io/fs"
 	"net/http"
+	"strings"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/failure"
@@ -26,18 +27,26 @@ const (
 //go:embed web/index.html web/icon.svg web/css/*.css web/js/*.js
 var webFiles embed.FS
 
-// forwardedRoutes maps each path of the admin API that a session may call to its method.
-var forwardedRoutes = map[string]string{
-	"/healthz":                       http.MethodGet,
-	"/v1/fleet":                      http.MethodGet,
-	"/v1/operations/{id}":            http.MethodGet,
-	"/v1/tenants":                    http.MethodGet,
-	"/v1/tenants/{name}":             http.MethodGet,
-	"/v1/tenants/{name}/generations": http.MethodGet,
-	"/v1/tenants/{name}/point":       http.MethodGet,
-	"/v1/tenants/{name}/fork":        http.MethodPost,
-	"/v1/tenants/{name}/restore":     http.MethodPost,
-	"/v1/tenants/{name}/verify":      http.MethodPost,
+// forwardedRoutes holds the calls of the admin API that a session may make.
+var forwardedRoutes = []string{
+	"GET /healthz",
+	"GET /v1/fleet",
+	"GET /v1/nodes",
+	"GET /v1/operations/{id}",
+	"GET /v1/tenants",
+	"GET /v1/tenants/{name}",
+	"GET /v1/tenants/{name}/commits",
+	"GET /v1/tenants/{name}/diff",
+	"GET /v1/tenants/{name}/generations",
+	"GET /v1/tenants/{name}/point",
+	"GET /v1/tenants/{name}/marks",
+	"POST /v1/tenants/{name}/marks",
+	"DELETE /v1/tenants/{name}/marks/{mark}",
+	"POST /v1/tenants/{name}/fork",
+	"POST /v1/tenants/{name}/restore",
+	"POST /v1/tenants/{name}/restore-table",
+	"POST /v1/tenants/{name}/revert",
+	"POST /v1/tenants/{name}/verify",
 }
 
 // Options holds the dependencies of the console.
@@ -61,7 +70,9 @@ func NewHandler(options Options) http.Handler {
 	mux.Handle("GET "+apiPrefix+"/session", sessions.requireSession(http.HandlerFunc(serveEmptyObject)))
 	mux.Handle("GET "+apiPrefix+"/time", sessions.requireSession(http.HandlerFunc(serveTime)))
 	mux.Handle("GET "+apiPrefix+"/v1/tenants/{name}/download", signalDownloadStatus(sessions.requireSession(forward)))
-	for path, method := range forwardedRoutes {
+	mux.Handle("POST "+apiPrefix+"/query/{name}/{txid}", sessions.requireSession(routeToPastSQL(forward)))
+	for _, route := range forwardedRoutes {
+		method, path, _ := strings.Cut(route, " ")
 		mux.Handle(method+" "+apiPrefix+path, sessions.requireSession(forward))
 	}
 	protection := http.NewCrossOriginProtection()

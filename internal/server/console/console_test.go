@@ -65,7 +65,9 @@ func TestForwardedRoutesNeedACurrentSessionAndTheSameOrigin(t *testing.T) {
 		}
 	}
 	checkRoute("GET", "/v1/tenants/shop/download")
-	for path, method := range forwardedRoutes {
+	checkRoute("POST", "/query/shop/7")
+	for _, route := range forwardedRoutes {
+		method, path, _ := strings.Cut(route, " ")
 		checkRoute(method, path)
 	}
 
@@ -78,7 +80,7 @@ func TestForwardedRoutesNeedACurrentSessionAndTheSameOrigin(t *testing.T) {
 func TestASessionReachesNoOtherRoute(t *testing.T) {
 	for _, route := range []string{
 		"DELETE v1/tenants/shop", "POST v1/tenants/shop/tokens", "POST db/shop/v2/pipeline", "POST v1/nodes/a/accept-loss",
-		"GET debug/pprof/", "GET v1/tenants/shop/point/../export",
+		"GET debug/pprof/", "GET v1/tenants/shop/point/../export", "POST query/shop/latest", "POST query/shop/",
 	} {
 		method, path, _ := strings.Cut(route, " ")
 		_, forwarded := sendRequest(method, "api/"+path, "", newSessionHeader(t, adminToken, time.Hour))
@@ -86,6 +88,13 @@ func TestASessionReachesNoOtherRoute(t *testing.T) {
 	}
 	_, forwarded := sendRequest("GET", "api/v1/tenants/shop%2Fexport", "", newSessionHeader(t, adminToken, time.Hour))
 	require.Equal(t, "/v1/tenants/shop%2Fexport", forwarded.URL.EscapedPath())
+}
+
+func TestAQueryReachesOnlyAPastPoint(t *testing.T) {
+	for name, expected := range map[string]string{"shop": "/db/shop@7/v3/cursor", "shop%2Fv3%2Fcursor%3F": "/db/shop%2Fv3%2Fcursor%3F@7/v3/cursor"} {
+		_, forwarded := sendRequest("POST", "api/query/"+name+"/7?txid=8", "{}", newSessionHeader(t, adminToken, time.Hour))
+		require.Equal(t, expected, forwarded.URL.RequestURI())
+	}
 }
 
 func TestParsePastTime(t *testing.T) {

@@ -1,16 +1,18 @@
 // The actions on a tenant. Each sends the previewed txid, never the typed time.
-/** @import { Operation, Receipt, TenantStatus } from "./types.js" */
+/** @import { Mark, Operation, Receipt, RecoveryResult, TenantStatus, TxidInterval, Undo } from "./types.js" */
 /** @import { OperationOptions } from "./operation.js" */
 /** @import { ActionKind } from "./outcome.js" */
-import { countCommitsBetween } from "./activity.js";
-import { hasErrorCode, loadStatus, reloadStatus, resolvePoint } from "./api.js";
-import { createButton, createErrorNotice } from "./components.js";
-import { confirmNameReuse, confirmRestore, promptForForkName } from "./dialogs.js";
+import { createMark, deleteMark, hasErrorCode, loadStatus, reloadStatus, resolvePoint } from "./api.js";
+import { createButton, createErrorNotice, createNotice } from "./components.js";
+import { confirmMarkDeletion, confirmNameReuse, confirmRestore, promptForForkName, promptForMark } from "./dialogs.js";
 import { createElement, patchChildren, setChildren } from "./dom.js";
 import { startDownload } from "./download.js";
-import { findLastRestore, loadLastOperation, startOperation, waitForOperation } from "./operation.js";
+import { formatInterval } from "./format.js";
+import { findLastChange, isChange, loadLastOperation, runDryRun, startOperation, waitForOperation } from "./operation.js";
 import { createFailure, createProgress, createResult } from "./outcome.js";
 import { createReceipt, describeCommitExactly } from "./receipt.js";
+import { confirmRevert, confirmTableRestore } from "./undo_dialogs.js";
+import { formatTime } from "./zone.js";
 
 /**
  * @param {TenantStatus} tenant
@@ -23,10 +25,13 @@ export function createActions(tenant, signal, onFinished) {
   const choices = [
     { id: "fork", label: "Fork to a new tenant…", run: forkCommit, help: "A separate copy. The live database does not change." },
     { id: "download", label: "Download SQLite file", run: downloadCommit, help: "A verified file to send to the customer." },
+    { id: "mark", label: "Mark this point…", run: markCommit, help: "A name, which keeps it beyond retention." },
     { id: "restore", label: "Restore in place…", run: restoreCommit, help: "Replaces the live database. It can be undone." },
   ];
   const buttons = choices.map(({ id, label, run }, index) =>
     createButton(label, { id, class: index === 0 ? "primary" : "" }, () => runExclusively(async () => selectedCommit && run(selectedCommit))));
+  const choiceElements = choices.map(({ help }, index) => createElement("div", "stack compact", buttons[index], createElement("p", "muted", help)));
+  const restoreChoice = choiceElements[choices.findIndex((choice) => choice.id === "restore")];
   /** @type {Receipt | undefined} */
   let selectedCommit;
   let isBusy = false;
@@ -35,16 +40,25 @@ export function createActions(tenant, signal, onFinished) {
   /** @type {Operation | undefined} the finished operation whose result is shown */
   let shownOperation;
 
+  const resolveTxid = (/** @type {number} */ txid) => resolvePoint(tenant, { txid: String(txid) }, signal);
+  /** @type {Undo} */
+  const undo = {
+    restoreTxid: (txid, warning) => runExclusively(async () => restoreCommit(await resolveTxid(txid), warning)),
+    restoreTableAt: (txid, table) => runExclusively(async () => restoreTable(await resolveTxid(txid), table)),
+    revertCommits: (interval, table) => runExclusively(() => revertCommits(interval, table)),
+  };
+
   function updateButtons() {
     // The calls that change something need the tenant's name.
     const isReadOnly = tenant.address !== tenant.name;
     buttons.forEach((button) => (button.disabled = isBusy || !selectedCommit || (isReadOnly && button.id !== "download")));
+    restoreChoice.hidden = Boolean(status.source);
     verifyButton.disabled = isBusy || isReadOnly;
   }
 
   /** @param {() => Promise<void>} action */
   async function runExclusively(action) {
-    if (isBusy) return;
+    if (isBusy) return revealOutcome();
     const trigger = document.activeElement;
     isBusy = true;
     updateButtons();
@@ -65,18 +79,17 @@ export function createActions(tenant, signal, onFinished) {
 
   /** @param {Operation} operation has succeeded */
   function renderResult(operation) {
-    return createResult(operation, status, (txid, warning) => runExclusively(async () =>
-      restoreCommit(await resolvePoint(tenant, { txid: String(txid) }, signal), warning)));
+    return createResult(operation, status, undo);
   }
 
   /**
-   * Shows the receipt of the last restore below result, because it has the undo button.
+   * Shows the receipt of the last change below result, because it has the undo button.
    * @param {HTMLElement | Operation} result
    */
   function setOutcome(result) {
     shownOperation = result instanceof HTMLElement ? undefined : result;
-    const lastRestore = isReplaced || shownOperation?.kind === "restore" ? undefined : findLastRestore(tenant);
-    setChildren(outcome, result instanceof HTMLElement ? result : renderResult(result), lastRestore && renderResult(lastRestore));
+    const lastChange = isReplaced || isChange(shownOperation) ? undefined : findLastChange(tenant);
+    setChildren(outcome, result instanceof HTMLElement ? result : renderResult(result), lastChange && renderResult(lastChange));
   }
 
   /** @type {(kind: ActionKind, produceResult: () => Promise<HTMLElement | Operation>) => Promise<void>} */
@@ -125,7 +138,9 @@ export function createActions(tenant, signal, onFinished) {
     let current = await reloadStatus(tenant, signal), confirmed = current;
     do {
       confirmed = current;
-      if (!(await confirmRestore(confirmed, commit, countCommitsBetween(confirmed, commit.txid, confirmed.commit_txid), warning))) return;
+      /** @type {RecoveryResult} */
+      const plan = await runDryRun(tenant, "restore", { txid: commit.txid }, signal);
+      if (!(await confirmRestore(confirmed, commit, plan.discarded_commit_count, warning))) return;
       await runOperation("restore", {
         body: { txid: commit.txid },
         isUndeletion: Boolean(confirmed.deleted_at),
@@ -135,6 +150,34 @@ export function createActions(tenant, signal, onFinished) {
         },
       });
     } while (current.deleted_at !== confirmed.deleted_at && !signal.aborted);
+  }
+
+  /** @type {(interval: TxidInterval, table: string) => Promise<void>} */
+  async function revertCommits(interval, table) {
+    const body = await confirmRevert(tenant, interval, table);
+    if (body) await runOperation("revert", { body, subject: formatInterval(interval) });
+  }
+
+  /** @type {(commit: Receipt, table: string) => Promise<void>} */
+  async function restoreTable(commit, table) {
+    const body = await confirmTableRestore(tenant, commit, table);
+    if (body) await runOperation("restore-table", { body });
+  }
+
+  /** @param {Receipt} commit */
+  async function markCommit(commit) {
+    const body = await promptForMark(`Mark a point of ${tenant.name}`, commit);
+    if (!body) return;
+    await showOutcome("mark", async () => {
+      const { name, receipt, expires_at: expiresAt } = await createMark(tenant, { ...body, txid: commit.txid });
+      return createReceipt("Mark created", { Tenant: tenant.name, Mark: name, ...describeCommitExactly(receipt), Expires: expiresAt ? formatTime(expiresAt) : "Never" });
+    });
+  }
+
+  /** @param {Mark} mark */
+  async function removeMark(mark) {
+    if (!(await confirmMarkDeletion(mark))) return;
+    await showOutcome("delete-mark", async () => createNotice("good", `The mark ${(await deleteMark(tenant, mark.name)).name} is deleted`));
   }
 
   /** @param {Receipt} commit */
@@ -149,10 +192,12 @@ export function createActions(tenant, signal, onFinished) {
 
   updateButtons();
   return {
-    element: createElement("div", "actions",
-      ...choices.map(({ help }, index) => createElement("div", "stack compact", buttons[index], createElement("p", "muted", help)))),
+    element: createElement("div", "actions", ...choiceElements),
     outcome,
     verifyButton,
+    revertCommits: undo.revertCommits,
+    restoreTable: (/** @type {Receipt} */ commit, /** @type {string} */ table) => runExclusively(() => restoreTable(commit, table)),
+    deleteMark: (/** @type {Mark} */ mark) => runExclusively(() => removeMark(mark)),
     resumeLastOperation() {
       const lastOperation = loadLastOperation(tenant);
       if (lastOperation) runExclusively(() => showOutcome(lastOperation.kind, () => followOperation(lastOperation)));
@@ -165,6 +210,7 @@ export function createActions(tenant, signal, onFinished) {
     /** @param {TenantStatus} current */
     setStatus(current) {
       status = current;
+      updateButtons();
       const notice = shownOperation?.kind === "verify" && renderResult(shownOperation);
       if (notice && !notice.isEqualNode(outcome.firstChild)) outcome.firstChild?.replaceWith(notice);
     },

@@ -15,7 +15,7 @@ const gapTxidCount = 1e12;
  * Returns the number of commits above the txid after, up to through.
  * @type {(status: TenantStatus, after: number, through: number) => number}
  */
-export function countCommitsBetween(status, after, through) {
+function countCommitsBetween(status, after, through) {
   const getLength = (/** @type {TxidRange} */ range) => range.to_txid - range.from_txid + 2;
   const gaps = status.lost.filter((range) => getLength(range) >= gapTxidCount && after < range.from_txid && range.to_txid < through);
   return gaps.reduce((count, gap) => count - getLength(gap), through - after);
@@ -31,6 +31,11 @@ export function findLostRange(status, txid) {
   return status.lost.find((range) => range.from_txid <= txid && txid <= range.to_txid);
 }
 
+/** @param {TenantStatus} status */
+function getOldestTxid(status) {
+  return Math.min(status.backup_txid, ...[...status.restorable, ...status.lost].map((range) => range.from_txid));
+}
+
 /** Buckets start at multiples of their duration, so a view that advances reuses the txids of their ends. */
 export class ActivityCounter {
   /** @type {Map<number, number>} */
@@ -43,7 +48,7 @@ export class ActivityCounter {
   async #findTxid(status, time, signal) {
     const ranges = [...status.restorable, ...status.lost];
     if (time > Date.parse(status.backup_time)) return status.backup_txid;
-    if (ranges.every((range) => time <= Date.parse(range.from_time))) return Math.min(status.backup_txid, ...ranges.map((range) => range.from_txid));
+    if (ranges.every((range) => time <= Date.parse(range.from_time))) return getOldestTxid(status);
     if (!status.restorable.some((range) => containsTime(range, time))) return NaN;
     try {
       const txid = this.#txidsByTime.get(time) ?? (await resolvePoint(status, { timestamp: new Date(time).toISOString() }, signal)).txid;
@@ -81,6 +86,9 @@ export class ActivityCounter {
 
     const getPartStart = (/** @type {number} */ part) => Math.round((part * bucketCount) / concurrency);
     const parts = await Promise.all(Array.from({ length: concurrency }, (_, part) => countCommits(getPartStart(part), getPartStart(part + 1))));
-    return { buckets: parts.flat(), bucketDuration };
+    // A commit at an end whose txid is unknown may be any of the tenant's.
+    const [before, last] = await Promise.all([getTxid(0), getTxid(bucketCount)]);
+    const period = { first: (Number.isNaN(before) ? getOldestTxid(status) : before) + 1, last: Number.isNaN(last) ? status.backup_txid : last };
+    return { buckets: parts.flat(), bucketDuration, period };
   }
 }

@@ -1,5 +1,5 @@
 // Requests to the node. The session is an HttpOnly cookie, so no script holds a secret.
-/** @import { Failure, Receipt, TenantReference, TenantStatus } from "./types.js" */
+/** @import { Failure, Mark, Receipt, TenantReference, TenantStatus } from "./types.js" */
 
 export class ApiError extends Error {
   /** @param {Failure} failure */
@@ -23,36 +23,68 @@ export function hasErrorCode(error, ...codes) {
 }
 
 /**
- * Dispatches "sessionend" on window if the session has expired.
- * @param {string} path relative to /console/api/
- * @param {{method?: string, query?: Record<string, string>, body?: object, signal?: AbortSignal}} options
- * @returns {Promise<any>} the response body
+ * Reports whether a call that changes something and has failed with error may have taken effect.
+ * @param {unknown} error
  */
-export async function callApi(path, { method, query, body, signal } = {}) {
-  let response, result;
-  // The browser may send a POST twice. The id lets the node recognize that, and final-refusal keeps a delayed copy from running after a refusal.
-  const attemptId = crypto.getRandomValues(new Uint32Array(4)).join("-");
-  try {
-    response = await fetch(`api/${path}${query ? `?${new URLSearchParams(query)}` : ""}`, {
-      method,
-      body: JSON.stringify(body),
-      headers: method === "POST" ? { "Content-Type": "application/json", Prefer: `respond-async, attempt=${attemptId}, final-refusal` } : {},
-      signal: AbortSignal.any([AbortSignal.timeout(requestTimeout), ...(signal ? [signal] : [])]),
-    });
-    result = await response.json();
-  } catch {
-    signal?.throwIfAborted();
-    const message = response ? `the response, with HTTP status ${response.status}, is not valid JSON` : "the node did not answer";
-    throw new ApiError({ code: "outcome_unknown", message });
-  }
+export function isOutcomeUnknown(error) {
+  return hasErrorCode(error, "outcome_unknown", "internal");
+}
+
+/**
+ * @typedef {object} RequestOptions
+ * @property {string} [method]
+ * @property {Record<string, string>} [query]
+ * @property {object} [body]
+ * @property {string} [prefer] the Prefer header of a POST
+ * @property {number} [timeout] in milliseconds
+ * @property {AbortSignal} [signal]
+ */
+
+/**
+ * Tags the values of a row that a JavaScript number would change: an integer beyond 2^53, and a real such as 1.0.
+ * @type {(key: string, value: unknown, context?: {source: string}) => unknown}
+ */
+function tagInexactNumber(_, value, context) {
+  if (!Number.isInteger(value)) return value;
+  const source = context?.source ?? `${Number.isSafeInteger(value) ? "" : "about "}${value}`;
+  return Number.isSafeInteger(value) && source === `${value}` ? value : { type: /[.e]/i.test(source) ? "float" : "integer", value: source };
+}
+
+/** @type {(response: Response, signal?: AbortSignal) => Promise<any>} */
+async function readJson(response, signal) {
+  const result = await response.text().then((text) => JSON.parse(text, tagInexactNumber)).catch(() => undefined);
   signal?.throwIfAborted();
+  if (result === undefined) throw new ApiError({ code: "outcome_unknown", message: `the response, with HTTP status ${response.status}, is not valid JSON` });
+  return result;
+}
+
+/**
+ * Returns a successful response. Dispatches "sessionend" on window if the session has expired.
+ * @type {(path: string, options: RequestOptions) => Promise<Response>} path is relative to /console/api/
+ */
+export async function sendRequest(path, { method, query, body, prefer, timeout = requestTimeout, signal }) {
+  const response = await fetch(`api/${path}${query ? `?${new URLSearchParams(query)}` : ""}`, {
+    method,
+    body: JSON.stringify(body),
+    headers: method === "POST" ? { "Content-Type": "application/json", ...(prefer && { Prefer: prefer }) } : {},
+    signal: AbortSignal.any([AbortSignal.timeout(timeout), ...(signal ? [signal] : [])]),
+  }).catch(() => undefined);
+  signal?.throwIfAborted();
+  if (!response) throw new ApiError({ code: "outcome_unknown", message: "the node did not answer" });
   clockOffset = Date.parse(response.headers.get("Date") ?? "") - Date.now() || 0;
   if (response.status === 401) dispatchEvent(new Event("sessionend"));
-  if (!response.ok && typeof result?.code !== "string") {
-    throw new ApiError({ code: "outcome_unknown", message: `the response, with HTTP status ${response.status}, is not from a node` });
-  }
-  if (!response.ok) throw new ApiError(result);
-  return result;
+  if (response.ok) return response;
+  const failure = await readJson(response, signal);
+  throw new ApiError(typeof failure?.code === "string"
+    ? failure : { code: "outcome_unknown", message: `the response, with HTTP status ${response.status}, is not from a node` });
+}
+
+/**
+ * Returns the response body of sendRequest.
+ * @type {(path: string, options?: RequestOptions) => Promise<any>}
+ */
+export async function callApi(path, options = {}) {
+  return readJson(await sendRequest(path, options), options.signal);
 }
 
 /** @param {string} address a name or id:ID */
@@ -83,4 +115,14 @@ export function readTenantResource(tenant, resource, query, signal) {
 /** @type {(tenant: TenantReference, point: Record<string, string>, signal: AbortSignal) => Promise<Receipt>} */
 export function resolvePoint(tenant, point, signal) {
   return readTenantResource(tenant, "point", point, signal);
+}
+
+/** @type {(tenant: TenantReference, body: object) => Promise<Mark>} */
+export function createMark(tenant, body) {
+  return callApi(`${getTenantPath(tenant.address)}/marks`, { method: "POST", query: { expected_id: tenant.id }, body });
+}
+
+/** @type {(tenant: TenantReference, name: string) => Promise<Mark>} */
+export function deleteMark(tenant, name) {
+  return callApi(`${getTenantPath(tenant.address)}/marks/${encodeURIComponent(name)}`, { method: "DELETE", query: { expected_id: tenant.id } });
 }

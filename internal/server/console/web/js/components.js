@@ -14,7 +14,7 @@ export function createButton(label, attributes, onClick) {
   return button;
 }
 
-/** @type {(title: string, controls: Child, ...children: Child[]) => HTMLElement} */
+/** @type {(title: Child, controls: Child, ...children: Child[]) => HTMLElement} */
 export function createCard(title, controls, ...children) {
   return createElement("section", "card", createElement("div", "row spread", createElement("h2", {}, title), controls), ...children);
 }
@@ -53,10 +53,10 @@ export function createStatistic(label, value, detail, tone) {
     createElement("dt", {}, label), createElement("dd", "value", value), createElement("dd", "muted", detail));
 }
 
-/** @param {Record<string, Child>} fields values by label */
+/** @param {Record<string, Child> | Map<string, Child>} fields values by label */
 export function createFields(fields) {
   return createElement("dl", "fields",
-    ...Object.entries(fields).flatMap(([label, value]) => [createElement("dt", {}, label), createElement("dd", {}, value)]));
+    ...(fields instanceof Map ? [...fields] : Object.entries(fields)).flatMap(([label, value]) => [createElement("dt", {}, label), createElement("dd", {}, value)]));
 }
 
 /** @type {<Row>(rows: Row[], emptyText: string, columns: Column<Row>[]) => HTMLElement} */
@@ -68,6 +68,47 @@ export function createTable(rows, emptyText, columns) {
     createElement("tr", {}, ...columns.map((column, index) => createElement("td", classNames[index], column.render(row)))));
   return createElement("div", { class: "scroll", tabindex: "0" },
     createElement("table", {}, createElement("thead", {}, head), createElement("tbody", {}, ...body)));
+}
+
+/** @type {(id: string, attributes?: Record<string, string>) => HTMLInputElement} */
+export function createInput(id, attributes) {
+  return createElement("input", { id, autocomplete: "off", spellcheck: "false", ...attributes });
+}
+
+/** @param {string} [id] */
+export function createCheckbox(id) {
+  return createElement("input", { type: "checkbox", ...(id && { id }) });
+}
+
+/** @type {(id: string, options: Record<string, string>) => HTMLSelectElement} options has the labels by value */
+export function createSelect(id, options) {
+  return createElement("select", { id }, ...Object.entries(options).map(([value, text]) => createElement("option", { value }, text)));
+}
+
+/** @type {(label: string, field: HTMLElement) => HTMLElement} */
+export function createLabelled(label, field) {
+  return field.matches("[type=checkbox]") ? createElement("label", "checkbox", field, label) : createElement("label", "stack compact", label, field);
+}
+
+/**
+ * Returns the values that are not empty. That of a checked box is "true".
+ * @type {(fields: Record<string, HTMLInputElement | HTMLSelectElement>) => Record<string, string>}
+ */
+export function readFieldValues(fields) {
+  return Object.fromEntries(Object.entries(fields).flatMap(([name, field]) => {
+    const value = field.type === "checkbox" ? field.matches(":checked") && "true" : field.value.trim();
+    return value ? [[name, value]] : [];
+  }));
+}
+
+/**
+ * cursors has the start of each page after the first, up to the shown one.
+ * @type {<Cursor>(id: string, labels: string[], cursors: Cursor[], next: Cursor | undefined, showPage: (cursors: Cursor[]) => void) => Child}
+ */
+export function createPager(id, [previousLabel, nextLabel], cursors, next, showPage) {
+  return (cursors.length > 0 || next !== undefined) && createElement("div", "row",
+    cursors.length > 0 && createButton(`← ${previousLabel}`, { id: `${id}-previous`, class: "small" }, () => showPage(cursors.slice(0, -1))),
+    next !== undefined && createButton(`${nextLabel} →`, { id: `${id}-next`, class: "small" }, () => showPage([...cursors, next])));
 }
 
 /** @param {string} name */

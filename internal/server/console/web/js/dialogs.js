@@ -1,14 +1,17 @@
-// The modal dialogs that precede a fork or a restore.
-/** @import { Child, Receipt, TenantStatus } from "./types.js" */
-import { createButton, createFields, createNotice } from "./components.js";
+// The modal dialogs that precede an action.
+/** @import { Child, Mark, Plan, Receipt, TenantStatus } from "./types.js" */
+import { createButton, createFields, createInput, createLabelled, createNotice, createSelect, readFieldValues } from "./components.js";
 import { createElement } from "./dom.js";
 import { formatQuantity } from "./format.js";
+import { Panel } from "./panel.js";
 import { describeCommit } from "./receipt.js";
+import { typingDelay } from "./tasks.js";
 
 const maxNameLength = 128;
+const maxRepeatedNameLength = 40;
 
 /** @param {string} name of a tenant or mark */
-export function findNameProblem(name) {
+function findNameProblem(name) {
   const character = /[^\w.-]/u.exec(name)?.[0];
   if (character) return `A name cannot contain ${/\s/.test(character) ? "a space" : `“${character}”`}. Use letters, digits, “.”, “_” and “-”.`;
   if (name.length > maxNameLength) return `A name has at most ${maxNameLength} characters. This one has ${name.length}.`;
@@ -16,11 +19,11 @@ export function findNameProblem(name) {
 }
 
 /**
- * @param {{title: string, content: Child[], label: string, value?: string, button: HTMLButtonElement, findProblem(text: string): string}} options
+ * @param {{title: string, content: Child[], label: string, input?: HTMLInputElement, button: HTMLButtonElement, findProblem(text: string): string}} options
  * @returns {Promise<string>} the text, which is empty if the dialog was cancelled
  */
-function promptForText({ title, content, label, value = "", button, findProblem }) {
-  const input = createElement("input", { id: "answer", value, autocomplete: "off", spellcheck: "false", "aria-describedby": "problem" });
+function promptForText({ title, content, label, input = createInput("answer"), button, findProblem }) {
+  input.setAttribute("aria-describedby", "problem");
   const problem = createElement("p", { id: "problem", class: "problem", "aria-live": "polite" });
   const dialog = createElement("dialog", { "aria-label": title });
   const form = createElement("form", "stack", createElement("h2", {}, title), ...content,
@@ -29,7 +32,7 @@ function promptForText({ title, content, label, value = "", button, findProblem 
   function validateInput() {
     const text = input.value.trim();
     problem.textContent = text && findProblem(text);
-    button.disabled = !text || Boolean(problem.textContent);
+    button.disabled = input.disabled || !text || Boolean(problem.textContent);
   }
   input.addEventListener("input", validateInput);
   form.addEventListener("submit", (event) => {
@@ -40,7 +43,7 @@ function promptForText({ title, content, label, value = "", button, findProblem 
   dialog.append(form);
   document.body.append(dialog);
   dialog.showModal();
-  input.select();
+  if (!input.disabled) input.select();
   return new Promise((resolve) => dialog.addEventListener("close", () => {
     dialog.remove();
     resolve(dialog.returnValue);
@@ -54,7 +57,7 @@ function promptForText({ title, content, label, value = "", button, findProblem 
  */
 function requireConfirmation(expected, buttonLabel) {
   return {
-    label: `Type “${expected}” to confirm`,
+    label: `Type ${expected.length > maxRepeatedNameLength ? "the name" : `“${expected}”`} to confirm`,
     button: createElement("button", "primary bad", buttonLabel),
     findProblem: (/** @type {string} */ text) => (text === expected ? "" : "The text does not match yet."),
   };
@@ -66,7 +69,7 @@ export function promptForForkName(name, commit) {
     title: `Fork ${name}`,
     content: [createElement("p", {}, `The new tenant starts at this commit. ${name} does not change.`), createFields(describeCommit(commit))],
     label: "Name of the new tenant (letters, digits, . _ -)",
-    value: `${name.slice(0, 100)}-at-${commit.txid}`,
+    input: createInput("answer", { value: `${name.slice(0, 100)}-at-${commit.txid}` }),
     button: createElement("button", "primary", "Create fork"),
     findProblem: findNameProblem,
   });
@@ -89,10 +92,78 @@ export async function confirmRestore({ name, deleted_at: deletedAt }, commit, la
     content: [
       deletedAt && createNotice("warning", "The tenant is deleted, and this undeletes it", "It serves SQL again. The console cannot delete it."),
       warning && createNotice("warning", warning),
-      createNotice("warning", `This reverts ${formatQuantity(laterCommitCount, "later commit")} in the live database`,
-        "Commits made before the restore finishes are reverted too. All of them stay in the backup, so you can undo the restore."),
+      createNotice("warning", `This discards ${formatQuantity(laterCommitCount, "later commit")} in the live database`,
+        "Commits made before the restore finishes are discarded too. All of them stay in the backup, so you can undo the restore."),
       createFields(describeCommit(commit)),
     ],
     ...requireConfirmation(name, deletedAt ? "Undelete and restore" : "Restore in place"),
   }));
+}
+
+/**
+ * Returns the name and lifetime of a new mark, as the API takes them.
+ * @type {(title: string, commit?: Receipt) => Promise<{name: string} | undefined>}
+ */
+export async function promptForMark(title, commit) {
+  const fields = { expires_in: createSelect("mark-lifetime", { "": "Never", "24h": "After 1 day", "168h": "After 7 days", "720h": "After 30 days", "8760h": "After 1 year" }) };
+  const name = await promptForText({
+    title,
+    content: [
+      createElement("p", {}, "A marked point stays restorable until its mark expires or is deleted, beyond retention too."),
+      commit && createFields(describeCommit(commit)), createLabelled("Expires", fields.expires_in),
+    ],
+    label: "Name of the mark (letters, digits, . _ -)",
+    button: createElement("button", "primary", "Create mark"),
+    findProblem: findNameProblem,
+  });
+  return name ? { name, ...readFieldValues(fields) } : undefined;
+}
+
+/** @param {Mark} mark */
+export async function confirmMarkDeletion({ name, receipt }) {
+  return Boolean(await promptForText({
+    title: `Delete the mark ${name}?`,
+    content: [createNotice("warning", "If its point is older than the retention period, that point is lost for good"), createFields(describeCommit(receipt))],
+    ...requireConfirmation(name, "Delete mark"),
+  }));
+}
+
+/**
+ * Shows a dry run, again after each change of a field in content. Only the shown plan can be confirmed.
+ * @template Request
+ * @param {{title: string, content: Child[], confirmation: string, label: string, loadPlan(signal: AbortSignal): Promise<Plan<Request>>}} options
+ * @returns {Promise<Request | undefined>} the request of the confirmed plan
+ */
+export async function confirmPlan({ title, content, confirmation, label, loadPlan }) {
+  const controller = new AbortController();
+  const panel = new Panel("plan", "This cannot be done", controller.signal);
+  const fields = createElement("div", "stack", ...content);
+  const options = { ...requireConfirmation(confirmation, label), input: createInput("answer") };
+  /** @type {Request | undefined} */
+  let request;
+
+  /** @param {Plan<Request>} [plan] */
+  function setPlan(plan) {
+    request = plan?.request;
+    options.button.textContent = (request && plan?.label) || label;
+    options.input.disabled = !request;
+    options.input.dispatchEvent(new Event("input"));
+  }
+
+  /** @param {number} delay */
+  function updatePlan(delay) {
+    setPlan();
+    panel.loadContent(async (signal) => {
+      const plan = await loadPlan(signal);
+      signal.throwIfAborted();
+      setPlan(plan);
+      return plan.content;
+    }, delay);
+  }
+
+  fields.addEventListener("input", () => updatePlan(typingDelay));
+  updatePlan(0);
+  const answer = await promptForText({ title, content: [fields, panel.element], ...options });
+  controller.abort();
+  return answer ? request : undefined;
 }

@@ -1,4 +1,5 @@
 // Text forms of quantities and errors.
+/** @import { RowCounts, TxidInterval } from "./types.js" */
 
 const countFormat = new Intl.NumberFormat("en-US");
 
@@ -10,6 +11,16 @@ export function formatCount(count) {
 /** @type {(count: number, noun: string) => string} */
 export function formatQuantity(count, noun) {
   return `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
+}
+
+/** @param {RowCounts} counts */
+export function formatRowCounts({ inserted, updated, deleted }) {
+  return Object.entries({ inserted, updated, deleted }).flatMap(([verb, count]) => (count > 0 ? `${formatCount(count)} ${verb}` : [])).join(", ");
+}
+
+/** @param {TxidInterval} interval */
+export function formatInterval({ first, last }) {
+  return first === last ? `transaction ${first}` : `transactions ${first} to ${last}`;
 }
 
 /** @param {number} byteCount */

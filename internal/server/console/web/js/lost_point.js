@@ -40,3 +40,14 @@ export function createLostNotice(status, { txid, time = NaN }, selectTxid) {
     earlier && createChoice("earlier", earlier.to_txid, earlier.to_time, selectTxid),
     later && createChoice("later", later.from_txid, later.from_time, selectTxid));
 }
+
+/**
+ * Returns undefined unless time is in a period that the agent of a followed tenant has missed.
+ * @type {(status: TenantStatus, time: number, selectTxid: (txid: number) => void) => HTMLElement | undefined}
+ */
+export function createUncapturedNotice(status, time, selectTxid) {
+  const range = status.uncaptured?.find((candidate) => containsTime(candidate, time));
+  return range && createElement("div", "stack compact",
+    createNotice("bad", "The agent did not capture this time", "The state of the source file in this period is unknown."),
+    createChoice("earlier", range.from_txid, range.from_time, selectTxid), createChoice("later", range.to_txid, range.to_time, selectTxid));
+}

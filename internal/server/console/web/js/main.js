@@ -1,5 +1,6 @@
 // The page frame, and routing by the URL fragment.
 import { callApi, hasErrorCode } from "./api.js";
+import { clearBulkOutcome } from "./bulk_actions.js";
 import { createButton, createErrorNotice } from "./components.js";
 import { createElement, setChildren } from "./dom.js";
 import { createFleetPage } from "./fleet_page.js";
@@ -12,7 +13,7 @@ import { createZoneField } from "./zone.js";
 
 const main = createElement("main", { tabindex: "-1" });
 const header = createElement("header", { hidden: "" },
-  createBrand(), createElement("nav", {}, createElement("a", { href: "#" }, "Fleet"), " ", createElement("a", { href: "#tenants" }, "Tenants")),
+  createBrand(), createElement("nav", {}, createElement("a", { href: "#" }, "Fleet"), createElement("a", { href: "#tenants" }, "Tenants")),
   createSearch(), createZoneField(), createButton("Sign out", { id: "sign-out" }, signOut));
 let pageController = new AbortController();
 
@@ -45,6 +46,7 @@ function showLogin() {
 
 function signOut() {
   clearOperations();
+  clearBulkOutcome();
   callApi("session", { method: "DELETE" }).then(showLogin, (error) => main.prepend(createErrorNotice("You are still signed in", error)));
 }
 

@@ -1,15 +1,19 @@
 // The progress, result or failure of an action.
-/** @import { Operation, TenantStatus, VerifyResult } from "./types.js" */
-import { hasErrorCode } from "./api.js";
+/** @import { Operation, RecoveryResult, RestoreTableResult, RevertResult, TenantStatus, Undo, VerifyResult } from "./types.js" */
+import { hasErrorCode, isOutcomeUnknown } from "./api.js";
 import { createButton, createCard, createErrorNotice, createNotice, createTenantLink } from "./components.js";
 import { createElement } from "./dom.js";
-import { formatBytes, formatError, formatQuantity } from "./format.js";
+import { formatBytes, formatCount, formatError, formatQuantity, formatRowCounts } from "./format.js";
 import { createReceipt, describeCommitExactly } from "./receipt.js";
 import { describeRange } from "./tenant_summary.js";
+import { createConflictList } from "./undo_dialogs.js";
 import { formatTime } from "./zone.js";
 
 const maxListedObjectCount = 10;
-const actionLabels = { fork: "Fork", restore: "Restore", verify: "Verification", download: "Download" };
+const actionLabels = {
+  fork: "Fork", restore: "Restore", revert: "Revert", "restore-table": "Table restore", verify: "Verification", download: "Download",
+  mark: "Marking", "delete-mark": "Deletion of the mark",
+};
 /** @typedef {keyof typeof actionLabels} ActionKind */
 
 /** @type {(kind: ActionKind, completedBytes?: number, totalBytes?: number) => HTMLElement} */
@@ -25,10 +29,10 @@ export function createProgress(kind, completedBytes = 0, totalBytes = 0) {
 
 /** @type {(kind: ActionKind, error: unknown) => HTMLElement} */
 export function createFailure(kind, error) {
-  const isUnknown = hasErrorCode(error, "outcome_unknown") || (hasErrorCode(error, "internal") && ["fork", "restore"].includes(kind));
+  const isUnknown = ["verify", "download"].includes(kind) ? hasErrorCode(error, "outcome_unknown") : isOutcomeUnknown(error);
   if (!isUnknown) return createErrorNotice(`${actionLabels[kind]} failed`, error);
   return createNotice("warning", `${actionLabels[kind]} may or may not have completed`, formatError(error),
-    "Before you repeat it, check the generations below or search for the fork.");
+    "Before you repeat it, check the commits, marks and generations below, or search for the fork.");
 }
 
 /** @type {(result: VerifyResult, finishedAt: string, status: TenantStatus) => HTMLElement} */
@@ -46,17 +50,55 @@ function createVerificationNotice(result, finishedAt, status) {
     ...(isIntact ? ["No history is lost."] : result.lost.map((range) => `Lost: ${describeRange(range)}.`)), ...details);
 }
 
-/** @type {(operation: Operation, status: TenantStatus, onUndo: (txid: number, warning?: string) => void) => HTMLElement} */
-export function createResult({ tenant, result, finished_at: finishedAt, isUndeletion }, status, onUndo) {
-  if ("ok" in result) return createVerificationNotice(result, finishedAt, status);
-  const details = { ...describeCommitExactly(result.receipt), Finished: formatTime(finishedAt) };
+/** @type {(operation: Operation & {result: RecoveryResult}, undo: Undo) => HTMLElement} */
+function createRestoreReceipt({ tenant, result, finished_at: finishedAt, isUndeletion }, undo) {
   const undoTxid = result.undo_txid;
-  if (undoTxid === undefined) return createReceipt("Fork created", { "New tenant": createTenantLink(result.name, result.id), Source: tenant, ...details });
+  const details = {
+    Tenant: tenant, ...describeCommitExactly(result.receipt), Discarded: formatQuantity(result.discarded_commit_count, "later commit"), Finished: formatTime(finishedAt),
+  };
   if (!isUndeletion) {
-    return createReceipt("Restored in place", { Tenant: tenant, ...details, "To undo": `restore txid ${undoTxid}` },
-      createButton("Undo restore…", { id: "undo" }, () => onUndo(undoTxid)));
+    return createReceipt("Restored in place", { ...details, "To undo": `restore txid ${undoTxid}` },
+      createButton("Undo restore…", { id: "undo" }, () => undo.restoreTxid(undoTxid)));
   }
   const command = `bilberry tenant delete ${tenant}`;
-  return createReceipt("Undeleted and restored in place", { Tenant: tenant, ...details, "To undo": `restore txid ${undoTxid}, then run ${command}` },
-    createButton("Undo the change of content…", { id: "undo" }, () => onUndo(undoTxid, `The tenant stays live. To delete it again, run ${command}.`)));
+  return createReceipt("Undeleted and restored in place", { ...details, "To undo": `restore txid ${undoTxid}, then run ${command}` },
+    createButton("Undo the change of content…", { id: "undo" }, () => undo.restoreTxid(undoTxid, `The tenant stays live. To delete it again, run ${command}.`)));
+}
+
+/**
+ * The undo is a revert too, so that it also keeps later writes.
+ * @type {(operation: Operation & {result: RevertResult}, undo: Undo) => HTMLElement}
+ */
+function createRevertReceipt({ tenant, result, finished_at: finishedAt, subject = "" }, undo) {
+  const { txid } = result;
+  const receipt = createReceipt(txid ? "Reverted" : "Nothing was reverted", {
+    Tenant: tenant, Reverted: subject, Rows: result.tables.map((table) => `${table.name}: ${formatRowCounts(table)}`).join("; ") || "None",
+    "Skipped conflicts": formatCount(result.conflict_count), Finished: formatTime(finishedAt), ...(txid && { "To undo": `revert txid ${txid}` }),
+  }, txid ? createButton("Undo revert…", { id: "undo" }, () => undo.revertCommits({ first: txid, last: txid }, "")) : null);
+  receipt.append(createConflictList(result) || "");
+  return receipt;
+}
+
+/** @type {(operation: Operation & {result: RestoreTableResult}, undo: Undo) => HTMLElement} */
+function createTableReceipt({ tenant, result, finished_at: finishedAt }, undo) {
+  const { table, undo_txid: undoTxid } = result, isReplacement = result.replaced_row_count !== undefined;
+  return createReceipt("Table restored", {
+    Tenant: tenant, Table: table, Rows: formatCount(result.row_count), ...describeCommitExactly(result.receipt), Finished: formatTime(finishedAt),
+    "To undo": isReplacement ? `restore this table at txid ${undoTxid}` : `drop this table, or restore txid ${undoTxid}`,
+  }, createButton("Undo table restore…", { id: "undo" }, () => isReplacement
+    ? undo.restoreTableAt(undoTxid, table) : undo.restoreTxid(undoTxid, "This sets the whole database back. DROP TABLE removes only the table.")));
+}
+
+/** @type {(operation: Operation, status: TenantStatus, undo: Undo) => HTMLElement} */
+export function createResult(operation, status, undo) {
+  switch (operation.kind) {
+    case "verify": return createVerificationNotice(operation.result, operation.finished_at, status);
+    case "restore": return createRestoreReceipt(operation, undo);
+    case "revert": return createRevertReceipt(operation, undo);
+    case "restore-table": return createTableReceipt(operation, undo);
+    case "fork": return createReceipt("Fork created", {
+      "New tenant": createTenantLink(operation.result.name, operation.result.id), Source: operation.tenant,
+      ...describeCommitExactly(operation.result.receipt), Finished: formatTime(operation.finished_at),
+    });
+  }
 }

@@ -3,17 +3,18 @@
 import { ApiError, getServerTime, hasErrorCode, resolvePoint } from "./api.js";
 import { createButton, createErrorNotice, createFields } from "./components.js";
 import { createElement, setChildren } from "./dom.js";
-import { createLostNotice, createTooEarlyNotice } from "./lost_point.js";
+import { createLostNotice, createTooEarlyNotice, createUncapturedNotice } from "./lost_point.js";
 import { describeCommit } from "./receipt.js";
-import { LatestTask } from "./tasks.js";
-import { parseTypedTime } from "./typed_time.js";
+import { LatestTask, typingDelay } from "./tasks.js";
+import { parseTypedPoint } from "./typed_time.js";
 import { formatPreciseTime, formatTime, getZone } from "./zone.js";
 
-const typingDelay = 300;
 /** @type {Record<string, string>} */
 const errorTitles = {
   invalid_request: "This is not a valid point in time",
   timestamp_uncertain: "A clock fault leaves several candidates for this time",
+  not_captured: "The agent did not capture this time",
+  not_found: "No such mark",
   not_backed_up: "This point is not in the backup yet",
 };
 
@@ -29,13 +30,13 @@ function listLostTxids(status) {
  */
 export function createPointPicker(tenant, pageSignal, onChange) {
   const input = createElement("input", {
-    id: "point", placeholder: "yesterday 14:03:07", autocomplete: "off", spellcheck: "false", maxlength: "100", "aria-describedby": "zone-hint",
+    id: "point", placeholder: "yesterday 14:03:07", autocomplete: "off", spellcheck: "false", maxlength: "140", "aria-describedby": "zone-hint",
   });
   const zoneName = createElement("strong", {});
   const preview = createElement("div", { class: "stack compact preview", "aria-live": "polite" });
   const task = new LatestTask(pageSignal);
   let status = tenant;
-  /** @type {Record<string, string> | undefined} the txid or timestamp that the text means */
+  /** @type {Record<string, string> | undefined} the txid, mark or timestamp that the text means */
   let selectedPoint;
   let shownTxid = 0;
   const previous = createButton("← Previous commit", { class: "small", id: "previous-commit" }, () => selectTxid(shownTxid - 1));
@@ -59,7 +60,8 @@ export function createPointPicker(tenant, pageSignal, onChange) {
   /** @param {unknown} error */
   function showError(error) {
     if (hasErrorCode(error, "point_expired")) return setChildren(preview, createTooEarlyNotice(status, selectedPoint?.timestamp, error, selectTxid));
-    setChildren(preview, createErrorNotice((error instanceof ApiError && errorTitles[error.code]) || "Cannot find the commit", error));
+    const uncapturedNotice = hasErrorCode(error, "not_captured") && createUncapturedNotice(status, Date.parse(selectedPoint?.timestamp ?? ""), selectTxid);
+    setChildren(preview, uncapturedNotice || createErrorNotice((error instanceof ApiError && errorTitles[error.code]) || "Cannot find the commit", error));
   }
 
   /** @type {(point: Record<string, string>, signal: AbortSignal) => Promise<void>} */
@@ -77,8 +79,7 @@ export function createPointPicker(tenant, pageSignal, onChange) {
 
   /** @type {(text: string, signal: AbortSignal) => Promise<void>} */
   async function resolveText(text, signal) {
-    const txid = /^txid *(\d+)$/i.exec(text)?.[1];
-    selectedPoint = txid ? { txid } : { timestamp: await parseTypedTime(text, signal) };
+    selectedPoint = await parseTypedPoint(text, signal);
     await previewPoint(selectedPoint, signal);
   }
 
@@ -94,9 +95,14 @@ export function createPointPicker(tenant, pageSignal, onChange) {
   }
 
   /** @param {number} txid */
-  async function selectTxid(txid) {
+  function selectTxid(txid) {
+    return selectText(`txid ${txid}`);
+  }
+
+  /** @param {string} text */
+  async function selectText(text) {
     const focusedId = document.activeElement?.id ?? "";
-    input.value = `txid ${txid}`;
+    input.value = text;
     await updatePreview(0);
     if (document.activeElement === document.body) document.getElementById(focusedId)?.focus();
   }
@@ -113,9 +119,10 @@ export function createPointPicker(tenant, pageSignal, onChange) {
       createElement("div", "stack compact",
         createElement("label", { for: "point" }, "The database as it was at"), input,
         createElement("p", { id: "zone-hint" }, "A time without an offset is in ", zoneName, ", the time zone selected above."),
-        createElement("p", "muted", "Also accepted: 2026-03-01 14:03:07 +01:00 · 3:27 pm Kolkata · 10m ago · now · txid 1042")),
+        createElement("p", "muted", "Also accepted: 2026-03-01 14:03:07 +01:00 · 3:27 pm Kolkata · 10m ago · now · txid 1042 · mark NAME")),
       preview),
     applyZone,
+    selectText,
     focusInput: () => input.focus({ preventScroll: true }),
     /** @param {TenantStatus} current */
     setStatus(current) {

@@ -1,6 +1,9 @@
 // Scheduling of repeated and superseded requests.
 import { hasErrorCode } from "./api.js";
 
+/** The milliseconds between the last keystroke and the request. */
+export const typingDelay = 300;
+
 /** @type {(milliseconds: number) => Promise<void>} */
 export function sleep(milliseconds) {
   return new Promise((resolve) => setTimeout(resolve, milliseconds));

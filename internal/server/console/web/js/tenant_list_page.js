@@ -1,66 +1,113 @@
-// The list of live tenants, with filters and pages.
-/** @import { ListedTenant, TenantList } from "./types.js" */
+// The list of live tenants, with filters, pages and a selection.
+/** @import { ListedTenant, TenantList, TenantReference } from "./types.js" */
 import { callApi } from "./api.js";
-import { createBadge, createButton, createCard, createErrorNotice, createNotice, createTable, createTenantLink } from "./components.js";
+import { createBulkActions } from "./bulk_actions.js";
+import {
+  createBadge, createButton, createCard, createCheckbox, createInput, createLabelled, createNotice, createPager, createSelect, createTable,
+  createTenantLink, readFieldValues,
+} from "./components.js";
 import { createElement, setChildren } from "./dom.js";
-import { formatBytes, formatDuration } from "./format.js";
-import { LatestTask } from "./tasks.js";
+import { formatBytes, formatCount, formatDuration } from "./format.js";
+import { recordKeyPrefix } from "./operation.js";
+import { Panel } from "./panel.js";
+import { typingDelay } from "./tasks.js";
 
 const pageSize = 100;
-const typingDelay = 200;
+// The tab's storage must hold the record of each selected tenant's restore.
+const maxSelectedCount = 500;
+const selectionKey = `${recordKeyPrefix}selection`;
 
-/** @type {(id: string, label: string, options: Record<string, string>) => HTMLSelectElement} */
-function createSelect(id, label, options) {
-  return createElement("select", { id, "aria-label": label },
-    ...Object.entries(options).map(([value, text]) => createElement("option", { value }, text)));
-}
+/** The selection outlasts filters, pages and a reload, so that a restore of it can be undone. */
+function createSelection() {
+  /** @type {Map<string, TenantReference>} */
+  const selected = new Map(JSON.parse(sessionStorage.getItem(selectionKey) ?? "[]"));
+  const actions = createBulkActions(() => [...selected.values()]);
+  const count = createElement("strong", { "aria-live": "polite" });
+  const controls = createElement("div", { id: "selection", class: "row" },
+    count, ...actions.buttons, createButton("Clear", { id: "clear-selection", class: "small" }, () => setSelected([...selected.values()], false)));
+  /** @type {Map<HTMLInputElement, TenantReference[]>} */
+  const checkboxes = new Map();
 
-/** @type {(id: string, label: string) => HTMLInputElement} */
-function createInput(id, label) {
-  return createElement("input", { id, placeholder: label, "aria-label": label, maxlength: "128", autocomplete: "off", spellcheck: "false" });
-}
+  function showSelection() {
+    count.textContent = `${formatCount(selected.size)} selected${selected.size === maxSelectedCount ? ", the maximum" : ""}`;
+    controls.querySelectorAll("button").forEach((button) => (button.disabled = selected.size === 0));
+    checkboxes.forEach((tenants, checkbox) => (checkbox.checked = tenants.every((tenant) => selected.has(tenant.id))));
+  }
 
-/** @param {ListedTenant[]} tenants */
-function createTenantTable(tenants) {
-  return createTable(tenants, "No live tenant matches.", [
-    { title: "Tenant", render: (tenant) => createTenantLink(tenant.name, tenant.id) },
-    { title: "Node", render: (tenant) => tenant.owner },
-    { title: "Backup", render: (tenant) => (tenant.protected ? "Protected" : createBadge("bad", "Unprotected")) },
-    { title: "Size", numeric: true, render: (tenant) => formatBytes(tenant.size_bytes) },
-    { title: "Lag", numeric: true, render: (tenant) => formatDuration(tenant.lag_seconds) },
-  ]);
+  /** @type {(tenants: TenantReference[], isSelected: boolean) => void} */
+  function setSelected(tenants, isSelected) {
+    for (const tenant of tenants) {
+      if (!isSelected) selected.delete(tenant.id);
+      else if (selected.size < maxSelectedCount) selected.set(tenant.id, tenant);
+    }
+    sessionStorage.setItem(selectionKey, JSON.stringify([...selected]));
+    showSelection();
+  }
+
+  /** @type {(label: string, listed: ListedTenant[]) => HTMLElement} */
+  function createSelector(label, listed) {
+    const checkbox = createCheckbox(), tenants = listed.map(({ name, id }) => ({ name, id, address: name }));
+    checkbox.ariaLabel = label;
+    checkbox.addEventListener("change", () => setSelected(tenants, checkbox.checked));
+    checkboxes.set(checkbox, tenants);
+    return checkbox;
+  }
+
+  showSelection();
+  return {
+    controls,
+    outcome: actions.outcome,
+    /** @param {ListedTenant[]} tenants */
+    createTenantTable(tenants) {
+      checkboxes.clear();
+      const table = createTable(tenants, "No live tenant matches.", [
+        { title: createSelector("Select this page", tenants), render: (tenant) => createSelector(`Select ${tenant.name}`, [tenant]) },
+        { title: "Tenant", render: (tenant) => createTenantLink(tenant.name, tenant.id) },
+        { title: "Node", render: (tenant) => tenant.owner },
+        { title: "Backup", render: (tenant) => (tenant.protected ? "Protected" : createBadge("bad", "Unprotected")) },
+        { title: "Size", numeric: true, render: (tenant) => formatBytes(tenant.size_bytes) },
+        { title: "Lag", numeric: true, render: (tenant) => formatDuration(tenant.lag_seconds) },
+      ]);
+      showSelection();
+      return table;
+    },
+  };
 }
 
 /** @param {AbortSignal} signal aborts when the page is left */
 export function createTenantListPage(signal) {
   const filters = {
-    search: createInput("list-search", "Any part of a name"),
-    node: createInput("list-node", "Node id"),
-    state: createSelect("list-state", "State",
-      { "": "Any state", protected: "Protected", unprotected: "Unprotected", lagging: "Lagging", fork: "Forks" }),
-    sort: createSelect("list-sort", "Order", { name: "By name", lag: "Highest lag first", size: "Largest first" }),
+    search: createInput("list-search", { maxlength: "128" }),
+    node: createInput("list-node", { placeholder: "Any", list: "node-ids" }),
+    state: createSelect("list-state", { "": "Any", protected: "Protected", unprotected: "Unprotected", lagging: "Lagging", fork: "Forks" }),
+    sort: createSelect("list-sort", { name: "By name", lag: "Highest lag first", size: "Largest first" }),
   };
-  const results = createElement("div", { id: "tenant-list", class: "stack" }, createElement("p", "empty", "Loading…"));
-  const task = new LatestTask(signal);
+  const nodeIds = createElement("datalist", { id: "node-ids" });
+  const panel = new Panel("tenant-list", "Cannot list the tenants", signal);
+  const selection = createSelection();
 
-  /** @type {(cursors: string[], delay: number) => void} cursors has that of each page up to the one to show */
+  /** @type {(cursors: string[], delay?: number) => void} cursors has that of each page after the first */
   function showPage(cursors, delay) {
-    const values = Object.entries(filters).map(([name, field]) => [name, field.value.trim()]);
-    const query = { ...Object.fromEntries(values), limit: `${pageSize}`, cursor: cursors[cursors.length - 1] };
-    task.run(delay, async (taskSignal) => {
+    const query = { ...readFieldValues(filters), limit: `${pageSize}`, cursor: cursors.at(-1) ?? "" };
+    panel.loadContent(async (taskSignal) => {
       /** @type {TenantList<ListedTenant>} */
       const { tenants, next_cursor: nextCursor, missing_nodes: missingNodes } = await callApi("v1/tenants", { query, signal: taskSignal });
-      setChildren(results,
+      return [
         missingNodes && createNotice("warning", "This list is incomplete", `It may lack tenants of ${missingNodes.join(", ")}.`),
-        createTenantTable(tenants),
-        createElement("div", "row",
-          cursors.length > 1 && createButton("Previous", { id: "list-previous" }, () => showPage(cursors.slice(0, -1), 0)),
-          nextCursor && createButton("Next", { id: "list-next" }, () => showPage([...cursors, nextCursor], 0))));
-    }, (error) => setChildren(results, createErrorNotice("Cannot list the tenants", error)));
+        selection.createTenantTable(tenants), createPager("list", ["Previous", "Next"], cursors, nextCursor, showPage),
+      ];
+    }, delay);
   }
 
-  for (const field of Object.values(filters)) field.addEventListener("input", () => showPage([""], typingDelay));
-  showPage([""], 0);
-  return createElement("div", "stack", createElement("h1", {}, "Tenants"),
-    createCard("Live tenants", null, createElement("div", "fields", ...Object.values(filters)), results));
+  for (const field of Object.values(filters)) field.addEventListener("input", () => showPage([], typingDelay));
+  // The field works without suggestions, so their failure is not shown.
+  filters.node.addEventListener("focus", () => callApi("v1/nodes", { query: { limit: "1000" }, signal }).then(
+    (/** @type {{nodes: {id: string}[]}} */ { nodes }) => setChildren(nodeIds, ...nodes.map((node) => createElement("option", { value: node.id }))),
+    () => {}), { once: true });
+  showPage([]);
+  return createElement("div", "stack", createElement("h1", {}, "Tenants"), selection.outcome,
+    createCard("Live tenants", selection.controls,
+      createElement("div", "filters", createLabelled("Any part of the name", filters.search), createLabelled("Node", filters.node),
+        createLabelled("State", filters.state), createLabelled("Order", filters.sort), nodeIds),
+      panel.element));
 }

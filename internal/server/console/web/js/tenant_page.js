@@ -1,10 +1,13 @@
 // Loads a tenant and connects the timeline, the point picker and the actions.
-/** @import { Generation, TenantStatus } from "./types.js" */
+/** @import { Generation, Mark, TenantStatus } from "./types.js" */
 import { createActions } from "./actions.js";
 import { hasErrorCode, loadStatus, readTenantResource } from "./api.js";
+import { createCommitList } from "./commit_list.js";
 import { createButton, createCard, createErrorNotice, createNotice, getTenantHash } from "./components.js";
 import { createElement, patchChildren, setChildren } from "./dom.js";
 import { createFreshnessNotice } from "./freshness.js";
+import { createInspector } from "./inspector.js";
+import { createMarkTable } from "./marks.js";
 import { createPointPicker } from "./point_picker.js";
 import { createOutageNotice } from "./store_outage.js";
 import { LatestTask, pollWhileVisible } from "./tasks.js";
@@ -28,22 +31,67 @@ function createReplacementNotice(shown, successor) {
 }
 
 /**
+ * Shows the list that the call of the same name returns. An unchanged list keeps its elements, and so its focus.
+ * @type {<Item>(tenant: TenantStatus, name: string, pageSignal: AbortSignal, render: (items: Item[]) => HTMLElement) => {element: HTMLElement, refresh(): void}}
+ */
+function createResourceList(tenant, name, pageSignal, render) {
+  const element = createElement("div", { id: name, class: "stack" });
+  const task = new LatestTask(pageSignal);
+  let isOutdated = false;
+
+  async function refresh() {
+    isOutdated = task.isRunning;
+    if (isOutdated) return;
+    await task.run(0, async (signal) => {
+      const list = render((await readTenantResource(tenant, name, {}, signal))[name] ?? []);
+      if (!list.isEqualNode(element.firstChild)) setChildren(element, list);
+    }, (error) => patchChildren(element, createErrorNotice(`Cannot list the ${name}`, error)));
+    if (isOutdated && !pageSignal.aborted) refresh();
+  }
+
+  return { element, refresh };
+}
+
+/**
  * Returns the parts of the page, which belong to the id of tenant for good.
  * @type {(tenant: TenantStatus, pageSignal: AbortSignal, summary: HTMLElement, onChanged: () => void) => {
  *   element: HTMLElement, start(): void, update(status: TenantStatus): void}}
  */
 function createTenantView(tenant, pageSignal, summary, onChanged) {
-  const generationTask = new LatestTask(pageSignal);
-  const generationSlot = createElement("div", "stack");
   const actions = createActions(tenant, pageSignal, onChanged);
-  const timeline = new Timeline(pageSignal, (time) => picker.selectTime(time));
+  const inspector = createInspector(tenant, pageSignal, actions);
+  const commitList = createCommitList(tenant, pageSignal, inspectCommit);
+  const timeline = new Timeline(pageSignal, { onSelect: (time) => picker.selectTime(time), onInspect: inspectCommit, onPeriodChange: commitList.setPeriod });
   const picker = createPointPicker(tenant, pageSignal, (commit, time) => {
     actions.setCommit(commit);
+    inspector.setCommit(commit);
     timeline.setCursor(time);
   });
+  const pointCard = createCard("Recover a point in time", null, picker.element, actions.element);
+  const generationList = createResourceList(tenant, "generations", pageSignal, (/** @type {Generation[]} */ generations) => {
+    timeline.setGenerations(generations);
+    return createGenerationTable(generations);
+  });
+  const markList = createResourceList(tenant, "marks", pageSignal, (/** @type {Mark[]} */ marks) => {
+    timeline.setMarks(marks);
+    return createMarkTable(tenant, marks, selectMark, actions.deleteMark);
+  });
   const element = createElement("div", "stack",
-    summary, timeline.element, createCard("Recover a point in time", null, picker.element, actions.element), actions.outcome,
-    createCard("Backup generations", actions.verifyButton, generationSlot));
+    summary, timeline.element, pointCard, actions.outcome, commitList.element, inspector.element,
+    createCard("Marks", null, markList.element), createCard("Backup generations", actions.verifyButton, generationList.element));
+
+  /** @param {number} txid */
+  async function inspectCommit(txid) {
+    await picker.selectText(`txid ${txid}`);
+    if (!inspector.revealChanges()) pointCard.scrollIntoView({ block: "nearest" });
+  }
+
+  /** @param {Mark} mark */
+  function selectMark(mark) {
+    picker.selectText(`mark ${mark.name}`);
+    picker.focusInput();
+    pointCard.scrollIntoView({ block: "nearest" });
+  }
 
   addEventListener("zonechange", picker.applyZone, { signal: pageSignal });
   return {
@@ -58,17 +106,14 @@ function createTenantView(tenant, pageSignal, summary, onChanged) {
         if (element.contains(summary)) setChildren(element, createReplacementNotice(tenant, status), actions.outcome);
         return;
       }
+      // Hides the controls of the class "writes", whose calls such a tenant refuses.
+      element.classList.toggle("read-only", Boolean(status.deleted_at || status.source) || status.address !== status.name);
       patchChildren(summary, ...createTenantSummary(status));
       picker.setStatus(status);
       actions.setStatus(status);
       timeline.setStatus(status);
-      if (generationTask.isRunning) return;
-      generationTask.run(0, async (signal) => {
-        /** @type {{generations: Generation[]}} */
-        const { generations } = await readTenantResource(tenant, "generations", {}, signal);
-        timeline.setGenerations(generations);
-        patchChildren(generationSlot, createGenerationTable(generations));
-      }, (error) => patchChildren(generationSlot, createErrorNotice("Cannot list the generations", error)));
+      generationList.refresh();
+      markList.refresh();
     },
   };
 }

@@ -1,10 +1,10 @@
 // The read-only parts of the tenant page.
-/** @import { Generation, TenantStatus, TxidRange } from "./types.js" */
+/** @import { Generation, Source, TenantStatus, Tone, TxidRange } from "./types.js" */
 import { findLostRange } from "./activity.js";
 import { getServerTime } from "./api.js";
 import { createBadge, createNotice, createStatistic, createTable, createTenantLink } from "./components.js";
 import { createElement } from "./dom.js";
-import { formatBytes, formatDuration } from "./format.js";
+import { formatBytes, formatDuration, formatQuantity } from "./format.js";
 import { getLagTone } from "./lag.js";
 import { formatPreciseTime, formatTime } from "./zone.js";
 
@@ -15,6 +15,15 @@ const reasonLabels = {
   format_upgrade: "Format upgrade", rewind: "Restored in place",
   recovery: "Recovered point",
 };
+
+/** @type {Record<Source["state"], {tone: Tone, title: string}>} */
+const sourceStates = {
+  copying: { tone: "warning", title: "Copying the source file" },
+  following: { tone: "neutral", title: "Following a source file" },
+  resyncing: { tone: "warning", title: "Catching up with the source file" },
+  silent: { tone: "bad", title: "The agent is silent, so new commits of the source file are not backed up" },
+};
+const maxListedRangeCount = 5;
 
 /** @param {Generation} generation */
 export function describeReason(generation) {
@@ -37,6 +46,7 @@ function createAgeStatistic(label, time, absentText) {
 function createStateBadge(status) {
   if (status.deleted_at) return createBadge("neutral", "Deleted");
   if (!status.protected || findLostRange(status, status.backup_txid)) return createBadge("bad", "Unprotected");
+  if (status.source && status.source.state !== "following") return createBadge(sourceStates[status.source.state].tone, `Source ${status.source.state}`);
   const lagTone = getLagTone(status.lag_seconds);
   return lagTone ? createBadge(lagTone, "Lagging") : createBadge("good", "Protected");
 }
@@ -49,8 +59,25 @@ function createBackupStatistic(status) {
       lastTxid === undefined ? "nothing is restorable" : `restorable up to transaction ${lastTxid} of ${status.commit_txid}`, "bad");
   }
   if (!status.protected) return createStatistic("Backup", "Damaged", `transaction ${status.commit_txid} may not restore`, "bad");
+  if (status.source && status.source.state !== "following") {
+    return createStatistic("Backup", "Behind the source", `complete up to ${formatTime(status.backup_time)}`, sourceStates[status.source.state].tone);
+  }
   return createStatistic("Backup", status.lag_seconds > 0 ? `${formatDuration(status.lag_seconds)} behind` : "Up to date",
     `transaction ${status.backup_txid} of ${status.commit_txid}`, getLagTone(status.lag_seconds));
+}
+
+/** @param {Source} source */
+function createSourceNotice({ state, host, path, last_contact_at: contactTime }) {
+  return createNotice(sourceStates[state].tone, sourceStates[state].title,
+    `${path} on ${host}${state === "silent" ? `, last heard at ${formatTime(contactTime)}` : ""}.`,
+    "The tenant is read-only. Its points can be inspected, marked, forked and downloaded.");
+}
+
+/** @param {TxidRange[]} ranges oldest first */
+function createUncapturedNotice(ranges) {
+  const earlierCount = ranges.length - maxListedRangeCount;
+  return createNotice("warning", "The agent did not capture some periods, so no time in them can be selected",
+    ...ranges.slice(-maxListedRangeCount).reverse().map(describeRange), earlierCount > 0 ? `And ${formatQuantity(earlierCount, "earlier period")}.` : "");
 }
 
 /** @param {TenantStatus} status */
@@ -67,6 +94,8 @@ export function createTenantSummary(status) {
       createStatistic("Database size", formatBytes(status.size_bytes), `on ${status.owner}`)),
     status.deleted_at && createNotice("neutral", `Deleted at ${formatTime(status.deleted_at)}`,
       `The backup stays restorable until retention ends.${isAddressedById ? "" : " A restore in place undeletes the tenant."}`),
+    status.source && createSourceNotice(status.source),
+    Boolean(status.uncaptured?.length) && createUncapturedNotice(status.uncaptured ?? []),
     isAddressedById && createNotice("neutral", "Opened by its ID", "Any point can be downloaded. The other actions need a tenant that has its name."),
     !status.protected && createNotice("bad", "The backup is damaged",
       "The latest transactions may not be restorable until a repair uploads a new snapshot, which needs an intact database on a node."),

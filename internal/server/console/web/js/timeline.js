@@ -1,11 +1,14 @@
 // The interactive timeline: its visible interval, and pointer and keyboard input.
-/** @import { Activity, Generation, Interval, TenantStatus } from "./types.js" */
+/** @import { Activity, Generation, Highlights, Interval, Mark, TenantStatus, TimelineListener, TxidInterval } from "./types.js" */
 import { ActivityCounter } from "./activity.js";
 import { getServerTime } from "./api.js";
 import { createButton, createCard } from "./components.js";
 import { createElement, patchChildren } from "./dom.js";
+import { loadHighlights } from "./highlights.js";
 import { LatestTask } from "./tasks.js";
-import { createActivityMarks, createCaption, createHistoryMarks, createLegend, createMark, createTicks, createTooltip } from "./timeline_marks.js";
+import {
+  createActivityMarks, createCaption, createHighlightMarks, createHistoryMarks, createLegend, createMark, createTicks, createTooltip, describeHighlights,
+} from "./timeline_marks.js";
 import { formatTime } from "./zone.js";
 
 const hour = 3600_000;
@@ -20,12 +23,16 @@ export class Timeline {
   #historyLayer = createElement("div", "layer");
   #cursorLayer = createElement("div", "layer overlay");
   #hoverLayer = createElement("div", "layer overlay");
+  #highlightLane = createElement("div", "highlights");
+  #highlightNote = createElement("span", { id: "highlight-note" });
+  #legend = createElement("div", "row legend muted");
   #axis = createElement("div", "axis");
   #plot = createElement("div", { class: "timeline", tabindex: "0", role: "slider", "aria-label": "Point in time" },
     this.#activityLayer, this.#historyLayer, this.#cursorLayer, this.#hoverLayer);
   #presets = Object.entries(presetDurations).map(([label, duration]) =>
     ({ duration, button: createButton(label, "small", () => this.#showRecent(duration)) }));
   #activityTask;
+  #highlightTask;
   #counter = new ActivityCounter();
   /** @type {Interval} */
   #view = { start: 0, end: 1 };
@@ -35,23 +42,29 @@ export class Timeline {
   #status;
   /** @type {Generation[]} */
   #generations = [];
+  /** @type {Mark[]} */
+  #marks = [];
+  /** @type {Highlights | undefined} */
+  #highlights;
   /** @type {Activity | undefined} */
   #activity;
   /** @type {number | undefined} */
   #cursorTime;
   /** @type {number | undefined} */
   #dragStartX;
-  #onSelect;
+  #listener;
 
   /**
    * @param {AbortSignal} signal aborts when the page is left
-   * @param {(time: number) => void} onSelect receives a whole second, or Infinity for the present
+   * @param {TimelineListener} listener
    */
-  constructor(signal, onSelect) {
-    this.#onSelect = onSelect;
+  constructor(signal, listener) {
+    this.#listener = listener;
     this.element = createCard("Timeline", createElement("div", "row", ...this.#presets.map((preset) => preset.button)),
-      createElement("div", "stack compact", this.#plot, this.#axis, createLegend()));
+      createElement("div", "stack compact", this.#highlightLane, this.#plot, this.#axis, this.#legend,
+        createElement("div", "row spread muted", this.#highlightNote, "Click to pick a time · drag to zoom · ← → move one second · End is now")));
     this.#activityTask = new LatestTask(signal);
+    this.#highlightTask = new LatestTask(signal);
     this.#plot.addEventListener("pointerdown", (event) => {
       if (event.button !== 0) return;
       this.#dragStartX = event.clientX;
@@ -83,6 +96,12 @@ export class Timeline {
     if (this.#status) this.#drawHistory(this.#status);
   }
 
+  /** @param {Mark[]} marks */
+  setMarks(marks) {
+    this.#marks = marks;
+    if (this.#status) this.#drawHistory(this.#status);
+  }
+
   /** @param {number | undefined} time */
   setCursor(time) {
     this.#cursorTime = time;
@@ -95,7 +114,8 @@ export class Timeline {
 
   /** @param {TenantStatus} status */
   #drawHistory(status) {
-    patchChildren(this.#historyLayer, ...createHistoryMarks(this.#view, status, this.#generations));
+    patchChildren(this.#historyLayer, ...createHistoryMarks(this.#view, status, this.#generations, this.#marks));
+    patchChildren(this.#legend, ...createLegend(status));
     patchChildren(this.#axis, ...createTicks(this.#view));
     this.setCursor(this.#cursorTime);
   }
@@ -121,17 +141,42 @@ export class Timeline {
     this.#presetDuration = presetDuration;
     this.#presets.forEach(({ button, duration }) => (button.ariaPressed = String(duration === presetDuration)));
     this.#drawHistory(status);
-    if (!isAdvance) this.#activity = undefined;
+    if (!isAdvance) {
+      this.#highlightTask.abort();
+      this.#activity = this.#highlights = undefined;
+    }
     this.#drawActivity();
+    this.#drawHighlights();
     // A count that takes longer than a refresh would otherwise never finish.
     if (isAdvance && this.#activityTask.isRunning) return;
     this.#activityTask.run(0, async (signal) => {
-      this.#activity = await this.#counter.loadActivity(status, this.#view, signal);
+      const activity = await this.#counter.loadActivity(status, this.#view, signal);
+      signal.throwIfAborted();
+      this.#listener.onPeriodChange(status, activity.period, this.#activity !== undefined);
+      this.#activity = activity;
       this.#drawActivity();
+      if (!this.#highlightTask.isRunning) this.#updateHighlights(status, activity.period);
     }, () => {
       this.#activity = undefined;
       patchChildren(this.#activityLayer, createCaption("Cannot count the commits at the moment"));
     });
+  }
+
+  /** @type {(status: TenantStatus, period: TxidInterval) => void} */
+  #updateHighlights(status, period) {
+    this.#highlightTask.run(0, async (signal) => {
+      const highlights = await loadHighlights(status, period, this.#highlights, signal);
+      signal.throwIfAborted();
+      this.#highlights = highlights;
+      this.#drawHighlights();
+    }, () => (this.#highlightNote.textContent = "Cannot search for schema changes and large commits at the moment."));
+  }
+
+  #drawHighlights() {
+    const highlights = this.#highlights;
+    // A retained button has the same data-txid, so its listener stays right.
+    patchChildren(this.#highlightLane, ...(highlights ? createHighlightMarks(this.#view, highlights, this.#listener.onInspect) : []));
+    this.#highlightNote.textContent = highlights ? describeHighlights(highlights) : "Searching for schema changes and large commits…";
   }
 
   #drawActivity() {
@@ -173,13 +218,13 @@ export class Timeline {
   #moveCursor(step) {
     if (this.#presetDuration) this.#showRecent(this.#presetDuration);
     const time = this.#cursorTime === undefined && step !== -Infinity ? Infinity : (this.#cursorTime ?? 0) + step;
-    if (this.#presetDuration && time >= this.#view.end) this.#onSelect(Infinity);
+    if (this.#presetDuration && time >= this.#view.end) this.#listener.onSelect(Infinity);
     else this.#selectTime(time);
   }
 
   /** @param {number} time is rounded to the nearest whole second in the view */
   #selectTime(time) {
     const second = Math.max(Math.ceil((this.#view.start + 1) / 1000), Math.round(time / 1000));
-    this.#onSelect(1000 * Math.min(second, Math.floor(this.#view.end / 1000)));
+    this.#listener.onSelect(1000 * Math.min(second, Math.floor(this.#view.end / 1000)));
   }
 }

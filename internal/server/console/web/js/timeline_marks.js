@@ -1,7 +1,9 @@
 // The elements that the timeline draws for a visible interval.
-/** @import { Activity, Bucket, Generation, Interval, TenantStatus, TxidRange } from "./types.js" */
+/** @import { Activity, Bucket, Commit, Generation, Highlights, Interval, Mark, TenantStatus, TxidRange } from "./types.js" */
+import { countRows } from "./commit_log.js";
+import { createButton } from "./components.js";
 import { createElement } from "./dom.js";
-import { formatDuration, formatQuantity } from "./format.js";
+import { formatCount, formatDuration, formatQuantity } from "./format.js";
 import { describeReason } from "./tenant_summary.js";
 import { formatTime, splitTime } from "./zone.js";
 
@@ -33,18 +35,46 @@ export function createTooltip(view, time, buckets) {
   return tooltip;
 }
 
-/** @type {(view: Interval, status: TenantStatus, generations: Generation[]) => HTMLElement[]} */
-export function createHistoryMarks(view, status, generations) {
-  // backup_time stops on an idle node, although every later time is restorable.
-  const getEnd = (/** @type {TxidRange} */ range) => (status.protected && range.to_txid >= status.commit_txid ? Infinity : Date.parse(range.to_time));
+/** @type {(view: Interval, status: TenantStatus, generations: Generation[], marks: Mark[]) => HTMLElement[]} */
+export function createHistoryMarks(view, status, generations, marks) {
+  // backup_time stops on an idle node, although every later time is restorable. That of a followed tenant is exact.
+  const getEnd = (/** @type {TxidRange} */ range) => (status.protected && !status.source && range.to_txid >= status.commit_txid ? Infinity : Date.parse(range.to_time));
   // view.end can be one second behind the node's clock.
   const getMarkTime = (/** @type {number} */ time) => (time - view.end < 1000 ? Math.min(time, view.end) : time);
   return [
     ...status.restorable.map((range) => createMark(view, "restorable", Date.parse(range.from_time), getEnd(range))),
     ...status.lost.map((range) => createMark(view, "lost", Date.parse(range.from_time), Date.parse(range.to_time))),
+    ...(status.uncaptured ?? []).map((range) => createMark(view, "uncaptured", Date.parse(range.from_time), Date.parse(range.to_time))),
+    ...marks.map((mark) => Object.assign(createMark(view, "named-point", Date.parse(mark.receipt.timestamp)), { title: `Mark ${mark.name}` })),
     ...generations.map((generation) =>
       Object.assign(createMark(view, "generation", getMarkTime(Date.parse(generation.created_at))), { title: describeReason(generation) })),
   ];
+}
+
+/**
+ * The commit list has the same commits, so the buttons are not in the tab order.
+ * @type {(view: Interval, highlights: Highlights, onInspect: (txid: number) => void) => HTMLElement[]}
+ */
+export function createHighlightMarks(view, { schemaChanges, largeCommits }, onInspect) {
+  /** @type {(className: string, commit: Commit, description: string) => HTMLElement} */
+  function createHighlight(className, { txid, timestamp }, description) {
+    const title = `Transaction ${txid}: ${description}`, mark = createMark(view, "", Date.parse(timestamp));
+    mark.append(createButton("", { class: className, title, "aria-label": title, "data-txid": `${txid}`, tabindex: "-1" }, () => onInspect(txid)));
+    return mark;
+  }
+  return [
+    ...schemaChanges.toReversed().map((commit) => createHighlight("schema-change", commit, "schema change")),
+    ...largeCommits.toReversed().map((commit) => createHighlight("large-commit", commit, formatQuantity(countRows(commit), "row"))),
+  ];
+}
+
+/** @param {Highlights} highlights */
+export function describeHighlights({ largeRowCount, hasUncounted, isTruncated }) {
+  return [
+    `A large commit changes ${formatCount(largeRowCount)} rows or more.`,
+    isTruncated && "Only the latest ones of a kind are shown; zoom in for others.",
+    hasUncounted && "Some commits in this period have no row counts, so they are not highlighted.",
+  ].filter(Boolean).join(" ");
 }
 
 /** @param {string} text */
@@ -81,10 +111,11 @@ export function createTicks(view) {
   return ticks;
 }
 
-export function createLegend() {
-  const labels = { activity: "Commits", restorable: "Restorable", lost: "Lost", generation: "New generation" };
-  return createElement("div", "row spread muted",
-    createElement("div", "row legend",
-      ...Object.entries(labels).map(([className, label]) => createElement("span", {}, createElement("i", className), label))),
-    "Click to pick a time · drag to zoom · ← → move one second");
+/** @param {TenantStatus} status */
+export function createLegend(status) {
+  const labels = {
+    activity: "Commits", "schema-change": "Schema change", "large-commit": "Large commit", "named-point": "Mark", generation: "New generation",
+    restorable: "Restorable", lost: "Lost", ...((status.source || status.uncaptured?.length) && { uncaptured: "Not captured" }),
+  };
+  return Object.entries(labels).map(([className, label]) => createElement("span", {}, createElement("i", className), label));
 }

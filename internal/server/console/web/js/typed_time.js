@@ -54,7 +54,7 @@ function extractZone(text) {
  * Returns an RFC 3339 time.
  * @type {(text: string, signal: AbortSignal) => Promise<string>}
  */
-export async function parseTypedTime(text, signal) {
+async function parseTypedTime(text, signal) {
   const { localText, zone } = extractZone(text);
   const offset = formatOffset(zone, getServerTime());
   /** @type {{timestamp: string, local?: boolean}} */
@@ -64,4 +64,13 @@ export async function parseTypedTime(text, signal) {
   const [, seconds, fraction] = /^(.{19})(.*)Z$/.exec(timestamp) ?? [];
   const wallClock = Date.parse(`${seconds}Z`) + parseOffset(offset);
   return new Date(wallClock - parseOffset(findOffset(zone, wallClock))).toISOString().replace(".000", fraction);
+}
+
+/**
+ * Returns the txid, mark or timestamp of a point, as the API takes it.
+ * @type {(text: string, signal: AbortSignal) => Promise<Record<string, string>>}
+ */
+export async function parseTypedPoint(text, signal) {
+  const txid = /^txid *(\d+)$/i.exec(text)?.[1], mark = /^mark[ :]+(\S+)$/i.exec(text)?.[1];
+  return txid ? { txid } : mark ? { mark } : { timestamp: await parseTypedTime(text, signal) };
 }

@@ -21,7 +21,11 @@ export interface TenantStatus extends TenantEntry, TenantReference {
   protected: boolean;
   snapshot_pending_since?: string;
   size_bytes: number;
+  source?: Source;
+  uncaptured?: TxidRange[];
 }
+
+export interface Source { state: "copying" | "following" | "resyncing" | "silent"; host: string; path: string; last_contact_at: string }
 
 export interface Generation {
   parent: { tenant: string; tenant_id: string; txid: number } | null;
@@ -64,29 +68,107 @@ export interface Fleet {
 export interface MirrorStatus { lag_seconds: number; failed_count: number; source_behind_count: number; damaged_object_count: number }
 export interface FleetMirror { url: string; status?: MirrorStatus; error?: string }
 
-export interface RecoveryResult extends TenantStatus { receipt: Receipt; undo_txid?: number }
+export interface RecoveryResult extends TenantStatus { receipt: Receipt; undo_txid: number; discarded_commit_count: number }
 export interface VerifyResult { ok: boolean; damaged: Failure[]; lost: TxidRange[]; protected: boolean }
+export interface Mark { name: string; receipt: Receipt; expires_at?: string; restorable: boolean }
 
-export interface Operation {
+export interface RowCounts { inserted: number; updated: number; deleted: number }
+export interface TableCounts extends RowCounts { name: string }
+export interface Commit {
+  txid: number;
+  timestamp: string;
+  counted: boolean;
+  schema_changed: boolean | null;
+  page_count: number | null;
+  tables: TableCounts[];
+  schema_tables?: string[];
+  origin?: string;
+}
+export interface CommitPage { commits: Commit[]; next_cursor?: string }
+
+export interface TaggedValue { type: "null" | "integer" | "float" | "text" | "blob"; value?: string | number; base64?: string }
+/** Hrana tags every value, and a diff only those that JSON lacks. */
+export type SqlValue = null | number | string | TaggedValue;
+export type Row = Record<string, SqlValue>;
+export interface CursorEntry { type?: string; cols?: { name: string }[]; row?: TaggedValue[]; error?: Failure }
+export interface RowChange { table: string; operation: "insert" | "update" | "delete"; key: Row; before: Row | null; after: Row | null }
+export interface SchemaChange { type: string; name: string; operation: string; before: string | null; after: string | null }
+export interface DiffPage { schema_changes: SchemaChange[]; changes: RowChange[]; next_cursor?: string }
+
+export interface RevertResult extends RowCounts {
+  tables: TableCounts[];
+  conflict_count: number;
+  conflicts: { table: string; key: Row; reason: string; txid?: number }[];
+  txid?: number;
+}
+export interface RestoreTableResult {
+  table: string;
+  row_count: number;
+  replaced_row_count?: number;
+  indexes: string[];
+  triggers: string[];
+  receipt: Receipt;
+  undo_txid: number;
+}
+
+export type Operation = {
   id: string;
-  kind: "fork" | "restore" | "verify";
   tenant: string;
   /** Added by the console to a restore of a deleted tenant. */
   isUndeletion?: boolean;
+  /** Added by the console to a restore that undoes those of many tenants. */
+  isUndo?: boolean;
+  /** Added by the console to a revert: the transactions that it reverts. */
+  subject?: string;
   state: "running" | "succeeded" | "failed";
   completed_bytes: number;
   total_bytes: number;
   finished_at: string;
-  result: RecoveryResult | VerifyResult;
   error?: Failure;
-}
+} & (
+  | { kind: "fork"; result: RecoveryResult }
+  | { kind: "restore"; result: RecoveryResult }
+  | { kind: "verify"; result: VerifyResult }
+  | { kind: "revert"; result: RevertResult }
+  | { kind: "restore-table"; result: RestoreTableResult }
+);
 
 // The console's own types. Times are Unix milliseconds.
 
 export type Child = Node | string | false | null | undefined;
 export type Tone = "good" | "warning" | "bad" | "neutral";
 export interface Interval { start: number; end: number }
+/** It includes both ends, and is empty if first exceeds last. */
+export interface TxidInterval { first: number; last: number }
 export interface Bucket extends Interval { commitCount: number }
 /** buckets has only those with commits. */
-export interface Activity { buckets: Bucket[]; bucketDuration: number }
-export interface Column<Row> { title: string; numeric?: boolean; render(row: Row): Child }
+export interface Activity { buckets: Bucket[]; bucketDuration: number; period: TxidInterval }
+export interface Column<Item> { title: Child; numeric?: boolean; render(row: Item): Child }
+export interface InspectorTab { element: HTMLElement; showCommit(commit: Receipt): void }
+/** The result of a dry run. Without a request there is nothing to confirm. label is that of the button. */
+export interface Plan<Request> { content: Child[]; request?: Request; label?: string }
+
+/** The lists are newest first. */
+export interface Highlights {
+  interval: TxidInterval;
+  largeRowCount: number;
+  schemaChanges: Commit[];
+  largeCommits: Commit[];
+  hasUncounted: boolean;
+  isTruncated: boolean;
+}
+
+export interface TimelineListener {
+  /** time is a whole second, or Infinity for the present. */
+  onSelect(time: number): void;
+  onInspect(txid: number): void;
+  /** isAdvance is set if the view has only followed the present. */
+  onPeriodChange(status: TenantStatus, period: TxidInterval, isAdvance: boolean): void;
+}
+
+/** The actions behind the undo button of a receipt. */
+export interface Undo {
+  restoreTxid(txid: number, warning?: string): void;
+  restoreTableAt(txid: number, table: string): void;
+  revertCommits(interval: TxidInterval, table: string): void;
+}

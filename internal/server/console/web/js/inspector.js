@@ -1,0 +1,62 @@
+// The content of the selected point. It reads a customer's rows only once a tab is opened.
+/** @import { InspectorTab, Receipt, TenantStatus } from "./types.js" */
+/** @import { createActions } from "./actions.js" */
+import { createChangesTab } from "./changes_tab.js";
+import { createButton, createCard } from "./components.js";
+import { createElement, setChildren } from "./dom.js";
+import { createQueryTab } from "./query_tab.js";
+import { createTablesTab } from "./tables_tab.js";
+import { quoteIdentifier } from "./values.js";
+
+/**
+ * @param {TenantStatus} tenant
+ * @param {AbortSignal} pageSignal
+ * @param {ReturnType<typeof createActions>} actions
+ */
+export function createInspector(tenant, pageSignal, actions) {
+  const query = createQueryTab(tenant, pageSignal);
+  const changes = createChangesTab(tenant, pageSignal, actions.revertCommits);
+  const tables = createTablesTab(tenant, pageSignal, (table) => {
+    query.setStatement(`SELECT * FROM ${quoteIdentifier(table)}`);
+    showTab(query);
+    buttons.get(query)?.focus();
+  }, actions.restoreTable);
+  const buttons = new Map(Object.entries({ Changes: changes, Tables: tables, Query: query }).map(([label, tab]) =>
+    [/** @type {InspectorTab} */ (tab), createButton(label, { id: `show-${label.toLowerCase()}`, class: "small" }, () => showTab(tab))]));
+  const title = createElement("span", {});
+  const body = createElement("div", "stack");
+  const element = createCard(title, createElement("div", "row", ...buttons.values()), body);
+  element.id = "inspector";
+  /** @type {Receipt | undefined} */
+  let selectedCommit;
+  /** @type {InspectorTab | undefined} */
+  let openTab;
+
+  /** @param {InspectorTab | undefined} tab */
+  function showTab(tab) {
+    openTab = tab;
+    title.textContent = selectedCommit ? `Inspect transaction ${selectedCommit.txid}` : "Inspect a point";
+    buttons.forEach((button, buttonTab) => Object.assign(button, { ariaPressed: String(buttonTab === tab), disabled: !selectedCommit }));
+    const hint = selectedCommit ? "Open its changes, its tables or a query." : "Select a time or a commit to see its changes and tables, or to query it.";
+    setChildren(body, selectedCommit && tab ? tab.element : createElement("p", "empty", hint));
+    if (selectedCommit) tab?.showCommit(selectedCommit);
+  }
+
+  showTab(undefined);
+  return {
+    element,
+    /** @param {Receipt | undefined} commit */
+    setCommit(commit) {
+      selectedCommit = commit;
+      showTab(openTab);
+    },
+    /** Reports whether a commit is selected. */
+    revealChanges() {
+      if (!selectedCommit) return false;
+      if (openTab !== changes) showTab(changes);
+      buttons.get(changes)?.focus({ preventScroll: true });
+      element.scrollIntoView({ block: "start" });
+      return true;
+    },
+  };
+}
