@@ -25,7 +25,13 @@ const waitTimeout = time.Minute
 
 var screenshotDirectory = flag.String("screenshots", "", "directory in which to save screenshots")
 
-func TestMain(m *testing.M) { clustertest.Main(m) }
+func TestMain(m *testing.M) {
+	// Each test runs a browser, and most of them a cluster. The command line overrides this default.
+	if err := flag.Set("test.parallel", "8"); err != nil {
+		panic(err)
+	}
+	clustertest.Main(m)
+}
 
 type browser struct {
 	t                 *testing.T

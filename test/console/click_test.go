@@ -7,6 +7,7 @@ import (
 )
 
 func TestClickReachesAnElementThatMovesUnderThePointer(t *testing.T) {
+	t.Parallel()
 	b := openStubConsole(t, newStubResponse(adminapi.Fleet{}), "")
 	b.evaluateScript(`addEventListener("pointerdown", () => document.body.style.paddingTop = "200px", {capture: true})`)
 	b.clickElement("#sign-out")

@@ -19,6 +19,7 @@ import (
 )
 
 func TestDelayedRestoreDoesNotRunAfterItsRepetitionWasRefused(t *testing.T) {
+	t.Parallel()
 	f := startFixture(t)
 	point := f.writeSegment(1)
 	latest := f.executeSQL("INSERT INTO orders(payload) VALUES ('later')")
@@ -32,7 +33,7 @@ func TestDelayedRestoreDoesNotRunAfterItsRepetitionWasRefused(t *testing.T) {
 	forwarder, delayed := httputil.NewSingleHostReverseProxy(target), make(chan *http.Request, 1)
 	var restoreCount atomic.Int32
 	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if !strings.HasSuffix(request.URL.Path, "/restore") || restoreCount.Add(1) > 1 {
+		if !strings.Contains(request.Header.Get("Prefer"), "attempt=") || restoreCount.Add(1) > 1 {
 			forwarder.ServeHTTP(writer, request)
 			return
 		}

@@ -15,6 +15,7 @@ import (
 )
 
 func TestUndoDoesNotRevertALaterTenantOfTheSameName(t *testing.T) {
+	t.Parallel()
 	f := startFixture(t)
 	b := openBrowser(t, f.consoleURL+"#tenant=shop")
 	b.signIn(f.Info.AdminToken)
@@ -48,6 +49,7 @@ func TestUndoDoesNotRevertALaterTenantOfTheSameName(t *testing.T) {
 }
 
 func TestFleetTotalsAreUnknownWhileANodeIsUnreachable(t *testing.T) {
+	t.Parallel()
 	nodes := buildLargeFleet().Nodes[:2]
 	nodes[0].Error, nodes[1].Health.StoreAvailable = "connection refused", false
 	b := openStubConsole(t, newStubResponse(adminapi.Fleet{Nodes: nodes}), "")
@@ -57,6 +59,7 @@ func TestFleetTotalsAreUnknownWhileANodeIsUnreachable(t *testing.T) {
 }
 
 func TestVerificationNamesTheRepairAndTheLoss(t *testing.T) {
+	t.Parallel()
 	api := http.NewServeMux()
 	api.Handle("/v1/tenants/shop/verify", newStubResponse(parameters{
 		"kind": "verify", "state": "succeeded", "finished_at": "2026-03-01T00:00:00Z",

@@ -41,6 +41,7 @@ func openStubStatus(t *testing.T, status *stubResponse) *browser {
 }
 
 func TestLostLatestPointIsShownAndNoLaterTimeSelectsIt(t *testing.T) {
+	t.Parallel()
 	b := openStubStatus(t, newStubResponse(buildStatus(true)))
 	b.typeText("#point", "now")
 	b.waitForText(".preview", "This point is lost")
@@ -50,6 +51,7 @@ func TestLostLatestPointIsShownAndNoLaterTimeSelectsIt(t *testing.T) {
 }
 
 func TestOpenPreviewAndVerificationFollowALaterLoss(t *testing.T) {
+	t.Parallel()
 	status := newStubResponse(buildStatus(false))
 	b := openStubStatus(t, status)
 	b.typeText("#point", "txid 8")
@@ -67,6 +69,7 @@ func TestOpenPreviewAndVerificationFollowALaterLoss(t *testing.T) {
 }
 
 func TestFleetTotalsAreIncompleteWhileANodeIsNotReady(t *testing.T) {
+	t.Parallel()
 	nodes := buildLargeFleet().Nodes[:2]
 	nodes[0].Health.Ready = false
 	b := openStubConsole(t, newStubResponse(adminapi.Fleet{TenantCount: 15, Nodes: nodes}), "")
@@ -77,6 +80,7 @@ func TestFleetTotalsAreIncompleteWhileANodeIsNotReady(t *testing.T) {
 }
 
 func TestFleetNamesEachTenantWithoutAnOwnerOnce(t *testing.T) {
+	t.Parallel()
 	nodes := buildLargeFleet().Nodes[:2]
 	nodes[0].Health.WaitingTenants, nodes[1].Health.WaitingTenants = []string{"shop"}, []string{"shop"}
 	b := openStubConsole(t, newStubResponse(adminapi.Fleet{TenantCount: 1, UnprotectedCount: 1, Nodes: nodes}), "")

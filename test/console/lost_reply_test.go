@@ -8,6 +8,7 @@ import (
 )
 
 func TestRestoreHasAnAttemptIDAndAnUnknownOutcomeAfterAGatewayError(t *testing.T) {
+	t.Parallel()
 	api, preferences := http.NewServeMux(), make(chan string, 1)
 	api.HandleFunc("/v1/tenants/shop/restore", func(writer http.ResponseWriter, request *http.Request) {
 		preferences <- request.Header.Get("Prefer")

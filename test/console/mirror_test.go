@@ -7,6 +7,7 @@ import (
 )
 
 func TestFleetPageShowsTheLargestLagAndTheProblemsOfTheMirrorShards(t *testing.T) {
+	t.Parallel()
 	openFleet := func(mirrors ...adminapi.FleetMirror) *browser {
 		return openStubConsole(
 			t,

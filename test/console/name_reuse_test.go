@@ -19,7 +19,7 @@ import (
 // reports that it is hidden, so the page refreshes only after an action.
 func (f *fixture) openLatestPoint(expected exportedState) *browser {
 	b := openBrowser(f.t, f.consoleURL+"#tenant=shop")
-	b.evaluateScript(`Object.defineProperty(document, "hidden", {value: true})`)
+	b.evaluateScript(`Object.defineProperty(document, "hidden", {value: true, configurable: true})`)
 	b.signIn(f.Info.AdminToken)
 	b.typeText("#point", fmt.Sprint("txid ", expected.Txid))
 	b.waitForText(".preview", expected.Checksum.String())
@@ -27,11 +27,12 @@ func (f *fixture) openLatestPoint(expected exportedState) *browser {
 }
 
 func TestActionsOfAnOutdatedPageDoNotReachTheNewTenant(t *testing.T) {
+	t.Parallel()
 	for _, action := range []string{"#download", "#verify", "#restore"} {
 		t.Run(action[1:], func(t *testing.T) {
 			f := startFixture(t)
 			b := f.openLatestPoint(f.exportTenant("shop"))
-			b.waitForText("table", "Created")
+			b.waitForText("#generations", "Created")
 			deleted, err := f.admin.DeleteTenant(t.Context(), "shop")
 			require.NoError(t, err)
 			created, err := f.admin.CreateTenant(t.Context(), "shop", adminapi.CreateRequest{})
@@ -57,6 +58,7 @@ func TestActionsOfAnOutdatedPageDoNotReachTheNewTenant(t *testing.T) {
 }
 
 func TestDeletedTenantStaysReachableAfterAForkTakesItsName(t *testing.T) {
+	t.Parallel()
 	f := startFixture(t)
 	archive, err := f.admin.CreateTenant(t.Context(), "archive", adminapi.CreateRequest{})
 	require.NoError(t, err)
@@ -77,7 +79,7 @@ func TestDeletedTenantStaysReachableAfterAForkTakesItsName(t *testing.T) {
 	b.waitForText("#match-1", "name reused")
 	b.runActions(chromedp.KeyEvent(kb.ArrowDown + kb.ArrowDown + kb.Enter))
 	b.waitForText("main", archive.ID.String())
-	b.waitForText("table", "Created")
+	b.waitForText("#generations", "Created")
 	b.typeText("#point", fmt.Sprint("txid ", expected.Txid))
 	b.waitForText(".preview", expected.Checksum.String())
 	b.requireElementCount("#fork:enabled, #restore:enabled, #verify:enabled", 0)

@@ -13,6 +13,7 @@ import (
 )
 
 func TestLinkToTheSourceOfAForkFollowsItsID(t *testing.T) {
+	t.Parallel()
 	f := startFixture(t)
 	fork, err := f.admin.ForkTenant(t.Context(), "shop", "copy", chain.Point{})
 	require.NoError(t, err)
@@ -20,8 +21,8 @@ func TestLinkToTheSourceOfAForkFollowsItsID(t *testing.T) {
 	b.signIn(f.Info.AdminToken)
 	openSource := func() {
 		b.evaluateScript(`location.hash = "tenant=copy"`)
-		b.waitForText("table", "Forked from shop")
-		b.clickElement("table a")
+		b.waitForText("#generations", "Forked from shop")
+		b.clickElement("#generations a")
 		b.waitForText("main code", fork.ForkedFrom.TenantID.String())
 	}
 	openSource()
@@ -36,6 +37,7 @@ func TestLinkToTheSourceOfAForkFollowsItsID(t *testing.T) {
 }
 
 func TestDisplayedCommitTimeSelectsItsCommit(t *testing.T) {
+	t.Parallel()
 	f := startFixture(t)
 	expected := f.executeSQL("CREATE TABLE typed(value)")
 	f.executeSQL("INSERT INTO typed VALUES (1)")

@@ -23,6 +23,7 @@ func (b *browser) confirmRestore(button string) {
 }
 
 func TestReloadBeforeTheReplyOfARestoreHidesTheEarlierReceipt(t *testing.T) {
+	t.Parallel()
 	var requestCount atomic.Int32
 	release := make(chan struct{})
 	defer close(release)
@@ -55,6 +56,7 @@ func TestReloadBeforeTheReplyOfARestoreHidesTheEarlierReceipt(t *testing.T) {
 }
 
 func TestReceiptOfARestoreOutlastsOtherActionsUntilSignOut(t *testing.T) {
+	t.Parallel()
 	f := startFixture(t)
 	b := f.openLatestPoint(f.exportTenant("shop"))
 	expected := f.executeSQL("DROP TABLE orders")
@@ -77,6 +79,7 @@ func TestReceiptOfARestoreOutlastsOtherActionsUntilSignOut(t *testing.T) {
 }
 
 func TestSignOutRemovesReceipts(t *testing.T) {
+	t.Parallel()
 	api := http.NewServeMux()
 	api.Handle("/v1/tenants/shop/verify", newStubResponse(buildIntactVerification()))
 	b := openStubTenant(t, api)
@@ -88,6 +91,7 @@ func TestSignOutRemovesReceipts(t *testing.T) {
 }
 
 func TestUndeletionIsConfirmedAndReported(t *testing.T) {
+	t.Parallel()
 	f := startFixture(t)
 	b := f.openLatestPoint(f.exportTenant("shop"))
 	expected := f.executeSQL("DROP TABLE orders")
@@ -123,6 +127,7 @@ const delayRequestsScript = `(() => {
 })()`
 
 func TestConfirmedActionStartsAfterThePageIsLeft(t *testing.T) {
+	t.Parallel()
 	for kind, answer := range map[string]string{"restore": "shop", "fork": "copy"} {
 		t.Run(kind, func(t *testing.T) {
 			var requestCount atomic.Int32
@@ -147,6 +152,7 @@ func TestConfirmedActionStartsAfterThePageIsLeft(t *testing.T) {
 }
 
 func TestInternalErrorOfARestoreHasAnUnknownOutcome(t *testing.T) {
+	t.Parallel()
 	response := newStubResponse(parameters{
 		"kind": "restore", "state": "succeeded", "tenant": "shop", "finished_at": time.Now(),
 		"result": adminapi.RestoreResult{UndoTxid: 9},

@@ -1,8 +1,10 @@
 package console_test
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -22,11 +24,23 @@ import (
 
 // openStubConsole signs in to a console whose admin API is api, for states that a small cluster cannot produce.
 func openStubConsole(t *testing.T, api http.Handler, fragment string) *browser {
-	server := httptest.NewServer(console.NewHandler(console.Options{API: api, AdminToken: "token", ClusterSecret: "secret"}))
+	server := httptest.NewServer(console.NewHandler(console.Options{API: answerDryRuns(api), AdminToken: "token", ClusterSecret: "secret"}))
 	t.Cleanup(server.Close)
 	b := openBrowser(t, server.URL+console.Path+fragment)
 	b.signIn("token")
 	return b
+}
+
+// answerDryRuns keeps the dry runs of restores from api, so that it counts only the calls that have an effect.
+func answerDryRuns(api http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		if bytes.Contains(body, []byte(`"dry_run":true`)) {
+			newStubResponse(parameters{"dry_run": true, "discarded_commit_count": 2}).ServeHTTP(writer, request)
+			return
+		}
+		api.ServeHTTP(writer, request)
+	})
 }
 
 // stubResponse serves a replaceable value as JSON.
@@ -74,6 +88,7 @@ func buildLargeFleet() adminapi.Fleet {
 }
 
 func TestFleetOf20000TenantsOn400Nodes(t *testing.T) {
+	t.Parallel()
 	response := newStubResponse(buildLargeFleet())
 	b := openStubConsole(t, response, "")
 	b.waitForText(".statistics", "20,000")
@@ -96,6 +111,7 @@ func TestFleetOf20000TenantsOn400Nodes(t *testing.T) {
 }
 
 func TestMarkupInResponsesStaysText(t *testing.T) {
+	t.Parallel()
 	const markup = `<img src="icon.svg" onload="document.title = 'injected'">`
 	fleet := buildLargeFleet()
 	fleet.Worst[0].Name, fleet.Nodes[0].Error = markup, markup
@@ -118,6 +134,7 @@ func openStubTenant(t *testing.T, api *http.ServeMux) *browser {
 }
 
 func TestProgressSurvivesAReloadAndALostOperationIsNotCalledFailed(t *testing.T) {
+	t.Parallel()
 	operation := newStubResponse(adminapi.Operation{
 		ID: "1", Kind: "restore", Tenant: "shop", State: adminapi.OperationRunning, CompletedBytes: 21e9, TotalBytes: 60e9,
 	})
@@ -139,6 +156,7 @@ func TestProgressSurvivesAReloadAndALostOperationIsNotCalledFailed(t *testing.T)
 }
 
 func TestDownloadReachesTheDiskBeforeTheResponseEnds(t *testing.T) {
+	t.Parallel()
 	const sentBytes = 8 << 20
 	api := http.NewServeMux()
 	api.HandleFunc("/v1/tenants/shop/download", func(writer http.ResponseWriter, request *http.Request) {
@@ -158,6 +176,7 @@ func TestDownloadReachesTheDiskBeforeTheResponseEnds(t *testing.T) {
 }
 
 func TestRefusedDownloadShowsItsError(t *testing.T) {
+	t.Parallel()
 	api := http.NewServeMux()
 	api.Handle("/v1/tenants/shop/download", newStubResponse(failure.NewMissing("snapshots/1")))
 	b := openStubTenant(t, api)

@@ -9,6 +9,7 @@ import (
 )
 
 func TestTenantsAreFoundByAnyPartOfTheirName(t *testing.T) {
+	t.Parallel()
 	f := startFixture(t)
 	_, err := f.admin.CreateTenant(t.Context(), "WorkBench", adminapi.CreateRequest{})
 	require.NoError(t, err)

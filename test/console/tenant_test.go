@@ -98,6 +98,7 @@ func (b *browser) locateOnTimeline(fraction float64) (x, y float64) {
 }
 
 func TestRecoverADroppedTable(t *testing.T) {
+	t.Parallel()
 	f := startFixture(t)
 	expected := f.writeSegment(150)
 	second := time.Now().Truncate(time.Second).Add(time.Second)
@@ -151,7 +152,7 @@ func TestRecoverADroppedTable(t *testing.T) {
 	require.Contains(t, receipt, expected.Timestamp.Format(time.RFC3339Nano))
 
 	b.clickElement("#restore")
-	b.waitForText("dialog", "reverts 101 later commits")
+	b.waitForText("dialog", "discards 101 later commits")
 	b.typeText("#answer", "sho"+kb.Enter)
 	b.saveScreenshots("confirmation")
 	b.runActions(chromedp.KeyEvent(kb.Escape), chromedp.WaitEnabled(chromedp.CSS("#restore")))
@@ -163,7 +164,7 @@ func TestRecoverADroppedTable(t *testing.T) {
 	b.saveScreenshots("receipt")
 
 	b.runActions(chromedp.Reload())
-	b.waitForText("table", "Restored in place")
+	b.waitForText("#generations", "Restored in place")
 	b.clickElement("#undo")
 	b.typeText("#answer", "shop"+kb.Enter)
 	b.waitForText("#outcome", dropped.Checksum.String())
@@ -178,6 +179,7 @@ func TestRecoverADroppedTable(t *testing.T) {
 }
 
 func TestTimelineSelectsAPointOfADeletedTenant(t *testing.T) {
+	t.Parallel()
 	f := startFixture(t)
 	expected := f.writeSegment(5)
 	_, err := f.admin.DeleteTenant(t.Context(), "shop")
@@ -214,6 +216,7 @@ func TestTimelineSelectsAPointOfADeletedTenant(t *testing.T) {
 }
 
 func TestPreviewOfAReplacedTenantIsRefused(t *testing.T) {
+	t.Parallel()
 	f := startFixture(t)
 	b := openBrowser(t, f.consoleURL+"#tenant=shop")
 	b.signIn(f.Info.AdminToken)
@@ -234,6 +237,7 @@ func TestPreviewOfAReplacedTenantIsRefused(t *testing.T) {
 }
 
 func TestLostRangeIsShownAndRefused(t *testing.T) {
+	t.Parallel()
 	f := startFixture(t)
 	intact := f.writeSegment(80)
 	f.writeSegment(60)

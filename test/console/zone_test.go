@@ -21,6 +21,7 @@ const otherRulesScript = `{
 }`
 
 func TestTypedTimeUsesTheZoneRulesOfTheBrowser(t *testing.T) {
+	t.Parallel()
 	var requestedTime atomic.Value
 	api := http.NewServeMux()
 	api.Handle("/v1/tenants/shop", newStubResponse(adminapi.TenantStatus{Name: "shop", Protected: true, BackupTime: time.Now()}))
