@@ -8,7 +8,7 @@ No stored object counts commits per period.
 
 - Deriving rates from segment ranges needs no request, but compaction merges hours into one segment, so bursts disappear.
 - A histogram in the manifest costs bytes on every commit of a manifest, and fixes the resolution.
-- Chosen: txids are consecutive, so resolving the 65 boundaries of 64 bars gives exact counts at any zoom. Bisection skips idle periods, and four requests at a time leave connections for the preview.
+- Chosen: txids are consecutive, so resolving the boundaries of the bars gives exact counts at any zoom. Bisection skips idle periods, and four requests at a time leave connections for the preview.
 
 With 1,001 commits on the emulator's `s3` profile, three page loads made 57, 52 and 48 such requests. The page appeared after 1.8, 1.0 and 1.0 s and the bars after 3.9, 2.4 and 2.4 s. The machine was heavily loaded by other work. A long history was not measured. A bar with one end in a lost range is omitted.
 
@@ -24,3 +24,27 @@ Sessions are signed instead of stored, so any node accepts them during a store o
 
 - It sent the previewed txid without checking the tenant. If the name was deleted and created again meanwhile, that txid would select another database. The page now compares the checksum and commit time again directly before an action. One round trip remains unprotected, because the API has no precondition on the tenant id.
 - The screenshots showed lag labels that read as cumulative ("≤ 2 s"), the undo txid above the restored txid in the receipt, and a lost point explained by a paragraph with txids to retype. They are now ranges, a last line, and two buttons.
+
+## Find and undo
+
+**Newest first.** The commit log is listed oldest first, but the mistake is usually recent, and "All" may span billions of commits.
+
+- Paging from the start shows the least useful page first, and the timeline would mark the oldest 200 schema changes.
+- An `order` parameter would need a second scan direction on the server.
+- Chosen: the page reads txid windows that grow eightfold towards the past, and shrink if one has over 1,000 matches. Against a stub with 5 billion commits whose 1.2 billion matches end 3.8 billion commits ago, the first page took REQUESTS requests. Without a filter it takes one.
+
+**Large commits.** A fixed threshold marks everything in a batch workload and nothing in a small tenant. A high percentile alone hides the mistake in a short history, where the mistake is that percentile. So the threshold is ten times the median, raised above the 95th percentile once there are 100 samples.
+
+**Following the present.** The first timeline divided its view into 64 equal bars, so an advance moved every boundary and cost up to 64 requests; that is why it did not advance. Bars now start at multiples of a round duration, and the txids of their boundaries are cached. The commit list does not move by itself, because a row would move under the pointer.
+
+**Queries.** A session holds the admin token's rights, so the console builds the path `/db/NAME@TXID/` itself, and forwards no SQL route. It reads a cursor and stops after 200 rows. Wrapping the statement in `LIMIT` would break pragmas and a trailing semicolon. SQL routes have no `expected_id`, so the page checks the tenant's id before it shows rows.
+
+**Exact values.** `JSON.parse` rounds a key above 2^53 and turns `1.0` into `1`, which would show a changed row as unchanged. A reviver tags such numbers with their source text.
+
+**Many tenants.** The page calls the same functions as a tenant's page, four tenants at a time, and undoes from the same records of the tab. Two traps: repeating a partly failed restore would replace the undo txids of the tenants that had succeeded, and repeating an undo would redo. The plan skips both.
+
+## Faults
+
+With two of three nodes killed, the survivor reported "0 of 2 log replicas keep up", which a slow replica also causes, and counted its tenants as protected. It now asks its replicas in that state only, and the fleet summary names its tenants as `down`.
+
+A read of history gives up on the store after 15 s. Shortening that for the console would fail reads that a brief fault only delays. The page instead asks `/healthz`, which answers within 0.7 s, and repeats its failed reads once the store is back.

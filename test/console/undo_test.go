@@ -26,9 +26,9 @@ func (f *fixture) createCustomers() {
 
 // queryValue returns the only value of the result of sql on the live tenant.
 func (f *fixture) queryValue(tenant, sql string) string {
-	results, err := f.admin.ExecuteSQL(f.t.Context(), tenant, sql)
+	result, err := f.admin.ExecuteSQL(f.t.Context(), tenant, sql)
 	require.NoError(f.t, err)
-	return fmt.Sprint(results[0].Rows[0][0])
+	return fmt.Sprint(result.Rows[0][0])
 }
 
 // readAuditLog returns the log of the owner of shop.
