@@ -31,13 +31,13 @@ Sessions are signed instead of stored, so any node accepts them during a store o
 
 - Paging from the start shows the least useful page first, and the timeline would mark the oldest 200 schema changes.
 - An `order` parameter would need a second scan direction on the server.
-- Chosen: the page reads txid windows that grow eightfold towards the past, and shrink if one has over 1,000 matches. Against a stub with 5 billion commits whose 1.2 billion matches end 3.8 billion commits ago, the first page took REQUESTS requests. Without a filter it takes one.
+- Chosen: the page reads txid windows that grow eightfold towards the past, and bisects one that has over 1,000 matches. Against a stub with 5 billion commits whose 1.2 billion matches end 3.8 billion commits ago, the first page took REQUESTS requests. Shrinking and growing again instead of bisecting took 74. Without a filter it takes one.
 
 **Large commits.** A fixed threshold marks everything in a batch workload and nothing in a small tenant. A high percentile alone hides the mistake in a short history, where the mistake is that percentile. So the threshold is ten times the median, raised above the 95th percentile once there are 100 samples.
 
 **Following the present.** The first timeline divided its view into 64 equal bars, so an advance moved every boundary and cost up to 64 requests; that is why it did not advance. Bars now start at multiples of a round duration, and the txids of their boundaries are cached. The commit list does not move by itself, because a row would move under the pointer.
 
-**Queries.** A session holds the admin token's rights, so the console builds the path `/db/NAME@TXID/` itself, and forwards no SQL route. It reads a cursor and stops after 200 rows. Wrapping the statement in `LIMIT` would break pragmas and a trailing semicolon. SQL routes have no `expected_id`, so the page checks the tenant's id before it shows rows.
+**Queries.** A session holds the admin token's rights, so the console builds the path `/db/NAME@TXID/` itself, and forwards no SQL route. The first version read a cursor and stopped after 200 rows, but a node sends no row of a result over 32 MiB. So a `SELECT` is wrapped in a `LIMIT`. SQL routes have no `expected_id`, so the page checks the tenant's id before it shows rows.
 
 **Exact values.** `JSON.parse` rounds a key above 2^53 and turns `1.0` into `1`, which would show a changed row as unchanged. A reviver tags such numbers with their source text.
 

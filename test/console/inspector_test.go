@@ -40,6 +40,7 @@ func TestQueryOfAPointIsReadOnlyAndAudited(t *testing.T) {
 	for _, example := range [][2]string{
 		{"WITH RECURSIVE endless(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM endless) SELECT n FROM endless", "The first 200 rows"},
 		{"DELETE FROM orders", "readonly"}, {"SELECT * FROM absent", "No such table: absent"}, {"PRAGMA table_info(orders);", "'payload'"},
+		{"/* a comment */ SELECT count(*) * 1.5 FROM orders; -- another", "60.0"},
 	} {
 		b.runQuery(example[0])
 		b.waitForText("#query-result", example[1])
@@ -134,7 +135,7 @@ func TestNewestMatchesOfALongHistoryNeedFewRequests(t *testing.T) {
 	b.evaluateScript(`Object.assign(document.getElementById("commit-table"), {value: "orders"}).dispatchEvent(new Event("input"))`)
 	b.waitForText("#commits tbody tr", fmt.Sprint(lastMatch))
 	t.Log("requests:", requestCount.Load())
-	require.Less(t, requestCount.Load(), int32(60))
+	require.Less(t, requestCount.Load(), int32(40))
 	b.clickElement("#commits-next")
 	b.waitForText("#commits tbody tr", fmt.Sprint(lastMatch-50))
 }

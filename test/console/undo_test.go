@@ -90,7 +90,7 @@ func TestUnknownMistakeIsFoundAndRevertedAndLaterWritesAreKept(t *testing.T) {
 	b.saveWidths("find")
 	b.clickElement("#diff-next")
 	b.waitForText("#diff tbody tr", "51")
-	require.Contains(t, f.readAuditLog(), `"action":"diff"`)
+	require.Contains(t, f.readAuditLog(), `"action":"read_diff"`)
 
 	b.clickElement("#revert")
 	b.waitForText("dialog .primary", "Revert 178 rows and skip 2")

@@ -91,7 +91,7 @@ func TestASessionReachesNoOtherRoute(t *testing.T) {
 }
 
 func TestAQueryReachesOnlyAPastPoint(t *testing.T) {
-	for name, expected := range map[string]string{"shop": "/db/shop@7/v3/cursor", "shop%2Fv3%2Fcursor%3F": "/db/shop%2Fv3%2Fcursor%3F@7/v3/cursor"} {
+	for name, expected := range map[string]string{"shop": "/db/shop@7/v2/pipeline", "shop%2Fv2%2Fpipeline%3F": "/db/shop%2Fv2%2Fpipeline%3F@7/v2/pipeline"} {
 		_, forwarded := sendRequest("POST", "api/query/"+name+"/7?txid=8", "{}", newSessionHeader(t, adminToken, time.Hour))
 		require.Equal(t, expected, forwarded.URL.RequestURI())
 	}

@@ -8,7 +8,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 )
 
-// routeToPastSQL sends a Hrana cursor request to the tenant {name} as it was at {txid}. That database
+// routeToPastSQL sends a Hrana pipeline to the tenant {name} as it was at {txid}. That database
 // is read-only and audited. The path is built here, so that a session cannot reach a live database.
 func routeToPastSQL(forward http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -18,7 +18,7 @@ func routeToPastSQL(forward http.Handler) http.Handler {
 			return
 		}
 		database := request.PathValue("name") + "@" + strconv.FormatUint(txid, 10)
-		formatPath := func(segment string) string { return apiPrefix + "/db/" + segment + "/v3/cursor" }
+		formatPath := func(segment string) string { return apiPrefix + "/db/" + segment + "/v2/pipeline" }
 		request = request.Clone(request.Context())
 		request.URL = &url.URL{Path: formatPath(database), RawPath: formatPath(url.PathEscape(database))}
 		forward.ServeHTTP(writer, request)

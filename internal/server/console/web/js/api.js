@@ -50,41 +50,35 @@ function tagInexactNumber(_, value, context) {
   return Number.isSafeInteger(value) && source === `${value}` ? value : { type: /[.e]/i.test(source) ? "float" : "integer", value: source };
 }
 
-/** @type {(response: Response, signal?: AbortSignal) => Promise<any>} */
-async function readJson(response, signal) {
-  const result = await response.text().then((text) => JSON.parse(text, tagInexactNumber)).catch(() => undefined);
-  signal?.throwIfAborted();
-  if (result === undefined) throw new ApiError({ code: "outcome_unknown", message: `the response, with HTTP status ${response.status}, is not valid JSON` });
-  return result;
-}
-
 /**
- * Returns a successful response. Dispatches "sessionend" on window if the session has expired.
- * @type {(path: string, options: RequestOptions) => Promise<Response>} path is relative to /console/api/
+ * Dispatches "sessionend" on window if the session has expired.
+ * @param {string} path relative to /console/api/
+ * @param {RequestOptions} options
+ * @returns {Promise<any>} the response body
  */
-export async function sendRequest(path, { method, query, body, prefer, timeout = requestTimeout, signal }) {
-  const response = await fetch(`api/${path}${query ? `?${new URLSearchParams(query)}` : ""}`, {
-    method,
-    body: JSON.stringify(body),
-    headers: method === "POST" ? { "Content-Type": "application/json", ...(prefer && { Prefer: prefer }) } : {},
-    signal: AbortSignal.any([AbortSignal.timeout(timeout), ...(signal ? [signal] : [])]),
-  }).catch(() => undefined);
+export async function callApi(path, { method, query, body, prefer, timeout = requestTimeout, signal } = {}) {
+  let response, result;
+  try {
+    response = await fetch(`api/${path}${query ? `?${new URLSearchParams(query)}` : ""}`, {
+      method,
+      body: JSON.stringify(body),
+      headers: method === "POST" ? { "Content-Type": "application/json", ...(prefer && { Prefer: prefer }) } : {},
+      signal: AbortSignal.any([AbortSignal.timeout(timeout), ...(signal ? [signal] : [])]),
+    });
+    result = JSON.parse(await response.text(), tagInexactNumber);
+  } catch {
+    signal?.throwIfAborted();
+    const message = response ? `the response, with HTTP status ${response.status}, is not valid JSON` : "the node did not answer";
+    throw new ApiError({ code: "outcome_unknown", message });
+  }
   signal?.throwIfAborted();
-  if (!response) throw new ApiError({ code: "outcome_unknown", message: "the node did not answer" });
   clockOffset = Date.parse(response.headers.get("Date") ?? "") - Date.now() || 0;
   if (response.status === 401) dispatchEvent(new Event("sessionend"));
-  if (response.ok) return response;
-  const failure = await readJson(response, signal);
-  throw new ApiError(typeof failure?.code === "string"
-    ? failure : { code: "outcome_unknown", message: `the response, with HTTP status ${response.status}, is not from a node` });
-}
-
-/**
- * Returns the response body of sendRequest.
- * @type {(path: string, options?: RequestOptions) => Promise<any>}
- */
-export async function callApi(path, options = {}) {
-  return readJson(await sendRequest(path, options), options.signal);
+  if (!response.ok && typeof result?.code !== "string") {
+    throw new ApiError({ code: "outcome_unknown", message: `the response, with HTTP status ${response.status}, is not from a node` });
+  }
+  if (!response.ok) throw new ApiError(result);
+  return result;
 }
 
 /** @param {string} address a name or id:ID */

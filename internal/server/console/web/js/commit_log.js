@@ -28,22 +28,24 @@ export async function readOldestCommits(tenant, filter, { first, last }, maxCoun
 }
 
 /**
- * Returns the last count matches in interval, newest first. It reads windows that grow towards the past,
- * and reads a smaller one if a window has more matches than one page.
+ * Returns the last count matches in interval, newest first. count is at most maxPageSize. It reads windows
+ * that grow towards the past. Once one has more matches than a page, it bisects that window.
  * @type {(tenant: TenantReference, filter: Record<string, string>, interval: TxidInterval, count: number, signal: AbortSignal) => Promise<Commit[]>}
  */
 export async function readNewestCommits(tenant, filter, { first, last }, count, signal) {
   /** @type {Commit[]} */
   const commits = [];
-  for (let windowSize = Object.keys(filter).length > 0 ? maxPageSize : count; first <= last && commits.length < count;) {
+  let windowSize = Object.keys(filter).length > 0 ? maxPageSize : count, isBisecting = false;
+  while (first <= last && commits.length < count) {
     const window = { first: Math.max(first, last - windowSize + 1), last };
     const matches = await readOldestCommits(tenant, filter, window, maxPageSize, signal);
     if (matches.length >= maxPageSize && windowSize > maxPageSize) {
-      windowSize = Math.max(maxPageSize, Math.ceil((last - window.first) / windowGrowthFactor));
+      [first, isBisecting] = [matches[matches.length - count].txid, true];
     } else {
       commits.push(...matches.reverse());
-      [last, windowSize] = [window.first - 1, windowSize * windowGrowthFactor];
+      last = window.first - 1;
     }
+    windowSize = isBisecting ? Math.max(maxPageSize, Math.ceil((last - first) / 2)) : windowSize * windowGrowthFactor;
   }
   return commits.slice(0, count);
 }

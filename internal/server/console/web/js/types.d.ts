@@ -86,11 +86,13 @@ export interface Commit {
 }
 export interface CommitPage { commits: Commit[]; next_cursor?: string }
 
-export interface TaggedValue { type: "null" | "integer" | "float" | "text" | "blob"; value?: string | number; base64?: string }
+export interface TaggedValue { type: "null" | "integer" | "float" | "text" | "blob"; value?: string | number | TaggedValue; base64?: string }
 /** Hrana tags every value, and a diff only those that JSON lacks. */
 export type SqlValue = null | number | string | TaggedValue;
 export type Row = Record<string, SqlValue>;
-export interface CursorEntry { type?: string; cols?: { name: string }[]; row?: TaggedValue[]; error?: Failure }
+export type PipelineResult =
+  | { type: "ok"; response: { result: { cols: { name: string }[]; rows: TaggedValue[][] } } }
+  | { type: "error"; error: Failure };
 export interface RowChange { table: string; operation: "insert" | "update" | "delete"; key: Row; before: Row | null; after: Row | null }
 export interface SchemaChange { type: string; name: string; operation: string; before: string | null; after: string | null }
 export interface DiffPage { schema_changes: SchemaChange[]; changes: RowChange[]; next_cursor?: string }

@@ -20,6 +20,7 @@ export function formatLiteral(value) {
   if (typeof value === "string") return `'${value.replaceAll("'", "''")}'`;
   if (typeof value === "number") return `${value}`;
   if (value === null || value.type === "null") return "NULL";
+  if (typeof value.value === "object") return formatLiteral(value.value); // callApi has tagged the number of a Hrana float.
   if (value.type === "blob") return formatBlob(value.base64 ?? "");
   if (value.type === "text") return value.base64 ? `CAST(${formatBlob(value.base64)} AS TEXT)` : formatLiteral(value.value ?? "");
   return value.type === "float" && /^-?\d+$/.test(`${value.value}`) ? `${value.value}.0` : `${value.value}`;
