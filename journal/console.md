@@ -31,7 +31,7 @@ Sessions are signed instead of stored, so any node accepts them during a store o
 
 - Paging from the start shows the least useful page first, and the timeline would mark the oldest 200 schema changes.
 - An `order` parameter would need a second scan direction on the server.
-- Chosen: the page reads txid windows that grow eightfold towards the past, and bisects one that has over 1,000 matches. Against a stub with 5 billion commits whose 1.2 billion matches end 3.8 billion commits ago, the first page took REQUESTS requests. Shrinking and growing again instead of bisecting took 74. Without a filter it takes one.
+- Chosen: the page reads txid windows that grow eightfold towards the past, and bisects one that has over 1,000 matches. Against a stub with 5 billion commits whose 1.2 billion matches end 3.8 billion commits ago, the first page took 30 requests. Shrinking and growing again instead of bisecting took 74. Without a filter it takes one.
 
 **Large commits.** A fixed threshold marks everything in a batch workload and nothing in a small tenant. A high percentile alone hides the mistake in a short history, where the mistake is that percentile. So the threshold is ten times the median, raised above the 95th percentile once there are 100 samples.
 

@@ -39,7 +39,7 @@ func TestQueryOfAPointIsReadOnlyAndAudited(t *testing.T) {
 
 	for _, example := range [][2]string{
 		{"WITH RECURSIVE endless(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM endless) SELECT n FROM endless", "The first 200 rows"},
-		{"DELETE FROM orders", "readonly"}, {"SELECT * FROM absent", "No such table: absent"}, {"PRAGMA table_info(orders);", "'payload'"},
+		{"DELETE FROM orders", "read-only"}, {"SELECT * FROM absent", "No such table: absent"}, {"PRAGMA table_info(orders);", "'payload'"},
 		{"/* a comment */ SELECT count(*) * 1.5 FROM orders; -- another", "60.0"},
 	} {
 		b.runQuery(example[0])

@@ -166,10 +166,6 @@ func TestDroppedTableIsFoundAndRestoredAlone(t *testing.T) {
 	b.inspectCommit(drop)
 	b.waitForText("#diff", "Dropped")
 	b.saveWidths("schema-change")
-	b.clickElement("#previous-commit")
-	b.clickElement("#show-tables")
-	b.waitForText("#tables tbody tr", "customers")
-	b.saveWidths("tables")
 	b.clickElement(".restore-table")
 	b.waitForText("#plan", "by_plan")
 	b.confirmPlan("Create table", "shop")
@@ -178,6 +174,10 @@ func TestDroppedTableIsFoundAndRestoredAlone(t *testing.T) {
 	require.Equal(t, "180 100", f.queryValue("shop", countRows))
 
 	f.executeSQL("DELETE FROM customers WHERE id > 5")
+	b.clickElement("#previous-commit")
+	b.clickElement("#show-tables")
+	b.waitForText("#tables tbody tr", "customers")
+	b.saveWidths("tables")
 	b.clickElement(".restore-table")
 	b.waitForText("#plan", "replaces the live table “customers” and its 5 rows")
 	b.saveWidths("restore-table")
@@ -195,4 +195,19 @@ func TestDroppedTableIsFoundAndRestoredAlone(t *testing.T) {
 	b.confirmPlan("Replace table", "shop")
 	b.waitUntil(`/Rows\s+5\s/.test(document.getElementById("outcome").innerText)`)
 	require.Equal(t, "5 100", f.queryValue("shop", countRows))
+}
+
+func TestTableRestoreNamesItsOrphans(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	point := f.executeSQL("CREATE TABLE payments(order_id REFERENCES orders)")
+	f.writeSegment(2)
+	f.executeSQL("INSERT INTO payments VALUES (1), (2)")
+	b := f.openLatestPoint(point)
+	b.clickElement("#show-tables")
+	b.clickElement(`[aria-label="Restore the table orders"]`)
+	b.waitForText("#plan", "leaves 2 rows whose foreign key has no parent")
+	b.confirmPlan("Replace table", "shop")
+	b.waitForText("#outcome", "Table restored")
+	require.Equal(t, "0", f.queryValue("shop", "SELECT count(*) FROM orders"))
 }

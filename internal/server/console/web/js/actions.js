@@ -195,8 +195,7 @@ export function createActions(tenant, signal, onFinished) {
     element: createElement("div", "actions", ...choiceElements),
     outcome,
     verifyButton,
-    revertCommits: undo.revertCommits,
-    restoreTable: (/** @type {Receipt} */ commit, /** @type {string} */ table) => runExclusively(() => restoreTable(commit, table)),
+    undo,
     deleteMark: (/** @type {Mark} */ mark) => runExclusively(() => removeMark(mark)),
     resumeLastOperation() {
       const lastOperation = loadLastOperation(tenant);

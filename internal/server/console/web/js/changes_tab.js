@@ -1,5 +1,5 @@
 // The row diff of the selected commit, or of a range that has it at one end.
-/** @import { DiffPage, InspectorTab, RowChange, SchemaChange, TenantStatus, Tone, TxidInterval } from "./types.js" */
+/** @import { DiffPage, InspectorTab, RowChange, SchemaChange, TenantStatus, Tone, Undo } from "./types.js" */
 import { ApiError, readTenantResource } from "./api.js";
 import { createBadge, createButton, createInput, createLabelled, createPager, createTable, readFieldValues } from "./components.js";
 import { createElement } from "./dom.js";
@@ -30,11 +30,12 @@ function createValuesCell({ before, after }) {
   }));
 }
 
-/** @param {SchemaChange[]} changes */
-function createSchemaTable(changes) {
+/** @type {(changes: SchemaChange[], onRestore: (table: string) => void) => HTMLElement} */
+function createSchemaTable(changes, onRestore) {
   return createTable(changes, "", [
     { title: "Schema", render: (change) => createBadge(...operationBadges[change.operation]) },
-    { title: "Object", render: (change) => `${change.type} ${change.name}` },
+    { title: "Object", render: ({ type, name, old_name: oldName, before }) => createElement("div", "row", createElement("span", "wrapped", `${type} ${name}`),
+      type === "table" && before && createButton("Restore as before…", { class: "small restore-table writes" }, () => onRestore(oldName ?? name))) },
     { title: "Definition", render: ({ before, after }) => createElement("div", "stack compact definition",
       before && createElement("del", {}, createElement("code", "long", before)), after && createElement("ins", {}, createElement("code", "long", after))) },
   ]);
@@ -66,10 +67,10 @@ async function readDiffPage(tenant, query, cursor, signal) {
 /**
  * @param {TenantStatus} tenant
  * @param {AbortSignal} pageSignal
- * @param {(interval: TxidInterval, table: string) => void} onRevert
+ * @param {Undo} undo
  * @returns {InspectorTab}
  */
-export function createChangesTab(tenant, pageSignal, onRevert) {
+export function createChangesTab(tenant, pageSignal, undo) {
   const fields = { end: createInput("range-end", { inputmode: "numeric" }), table: createInput("diff-table", { placeholder: "All" }) };
   const panel = new Panel("diff", "Cannot compare the rows", pageSignal);
   let txid = 0;
@@ -87,11 +88,12 @@ export function createChangesTab(tenant, pageSignal, onRevert) {
       return [
         createElement("div", "row spread",
           createElement("h3", {}, isComplete
-            ? `${formatQuantity(changes.length, "row")} changed by ${formatInterval(interval)}`
+            ? `${formatQuantity(changes.length, "row")}${schemaChanges.length > 0 ? " and the schema" : ""} changed by ${formatInterval(interval)}`
             : `Rows changed by ${formatInterval(interval)}, page ${cursors.length + 1}`),
           createButton(`Revert ${interval.first === interval.last ? "this transaction" : "these transactions"}…`,
-            { id: "revert", class: "primary writes" }, () => onRevert(interval, table))),
-        schemaChanges.length > 0 && createSchemaTable(schemaChanges), changes.length > 0 && createChangeTable(changes),
+            { id: "revert", class: "primary writes" }, () => undo.revertCommits(interval, table))),
+        schemaChanges.length > 0 && createSchemaTable(schemaChanges, (name) => undo.restoreTableAt(interval.first - 1, name)),
+        changes.length > 0 && createChangeTable(changes),
         createPager("diff", ["Previous", "Next"], cursors, nextCursor, showPage),
       ];
     }, delay);

@@ -1,6 +1,5 @@
 // The content of the selected point. It reads a customer's rows only once a tab is opened.
-/** @import { InspectorTab, Receipt, TenantStatus } from "./types.js" */
-/** @import { createActions } from "./actions.js" */
+/** @import { InspectorTab, Receipt, TenantStatus, Undo } from "./types.js" */
 import { createChangesTab } from "./changes_tab.js";
 import { createButton, createCard } from "./components.js";
 import { createElement, setChildren } from "./dom.js";
@@ -11,16 +10,16 @@ import { quoteIdentifier } from "./values.js";
 /**
  * @param {TenantStatus} tenant
  * @param {AbortSignal} pageSignal
- * @param {ReturnType<typeof createActions>} actions
+ * @param {Undo} undo
  */
-export function createInspector(tenant, pageSignal, actions) {
+export function createInspector(tenant, pageSignal, undo) {
   const query = createQueryTab(tenant, pageSignal);
-  const changes = createChangesTab(tenant, pageSignal, actions.revertCommits);
+  const changes = createChangesTab(tenant, pageSignal, undo);
   const tables = createTablesTab(tenant, pageSignal, (table) => {
     query.setStatement(`SELECT * FROM ${quoteIdentifier(table)}`);
     showTab(query);
     buttons.get(query)?.focus();
-  }, actions.restoreTable);
+  }, undo.restoreTableAt);
   const buttons = new Map(Object.entries({ Changes: changes, Tables: tables, Query: query }).map(([label, tab]) =>
     [/** @type {InspectorTab} */ (tab), createButton(label, { id: `show-${label.toLowerCase()}`, class: "small" }, () => showTab(tab))]));
   const title = createElement("span", {});

@@ -1,5 +1,5 @@
 // The tables and views of the selected point.
-/** @import { InspectorTab, Receipt, TenantStatus } from "./types.js" */
+/** @import { InspectorTab, TenantStatus } from "./types.js" */
 import { createButton, createDisclosure, createTable } from "./components.js";
 import { createElement } from "./dom.js";
 import { formatCount } from "./format.js";
@@ -15,7 +15,7 @@ const tableQuery = `SELECT name, list.type, sql FROM sqlite_schema JOIN pragma_t
  * @param {TenantStatus} tenant
  * @param {AbortSignal} pageSignal
  * @param {(table: string) => void} onBrowse
- * @param {(commit: Receipt, table: string) => void} onRestore
+ * @param {(txid: number, table: string) => void} onRestore
  * @returns {InspectorTab}
  */
 export function createTablesTab(tenant, pageSignal, onBrowse, onRestore) {
@@ -32,7 +32,7 @@ export function createTablesTab(tenant, pageSignal, onBrowse, onRestore) {
           { title: "Actions", render: ({ name, type }) => createElement("div", "row",
             createButton("Show rows", { class: "small browse", "aria-label": `Show the rows of ${name}` }, () => onBrowse(name)),
             type !== "view" && createButton("Restore table…", { class: "small restore-table writes", "aria-label": `Restore the table ${name}` },
-              () => onRestore(commit, name))) },
+              () => onRestore(commit.txid, name))) },
           { title: "Definition", render: ({ type, sql }) => createDisclosure(type === "virtual" ? "virtual table" : type, createElement("code", "long", sql)) },
         ]),
       ];

@@ -59,7 +59,7 @@ function createResourceList(tenant, name, pageSignal, render) {
  */
 function createTenantView(tenant, pageSignal, summary, onChanged) {
   const actions = createActions(tenant, pageSignal, onChanged);
-  const inspector = createInspector(tenant, pageSignal, actions);
+  const inspector = createInspector(tenant, pageSignal, actions.undo);
   const commitList = createCommitList(tenant, pageSignal, inspectCommit);
   const timeline = new Timeline(pageSignal, { onSelect: (time) => picker.selectTime(time), onInspect: inspectCommit, onPeriodChange: commitList.setPeriod });
   const picker = createPointPicker(tenant, pageSignal, (commit, time) => {

@@ -94,7 +94,7 @@ export type PipelineResult =
   | { type: "ok"; response: { result: { cols: { name: string }[]; rows: TaggedValue[][] } } }
   | { type: "error"; error: Failure };
 export interface RowChange { table: string; operation: "insert" | "update" | "delete"; key: Row; before: Row | null; after: Row | null }
-export interface SchemaChange { type: string; name: string; operation: string; before: string | null; after: string | null }
+export interface SchemaChange { type: string; name: string; old_name?: string; operation: string; before: string | null; after: string | null }
 export interface DiffPage { schema_changes: SchemaChange[]; changes: RowChange[]; next_cursor?: string }
 
 export interface RevertResult extends RowCounts {
@@ -109,6 +109,8 @@ export interface RestoreTableResult {
   replaced_row_count?: number;
   indexes: string[];
   triggers: string[];
+  search_indexes: string[];
+  orphan_count?: number;
   receipt: Receipt;
   undo_txid: number;
 }
@@ -168,7 +170,7 @@ export interface TimelineListener {
   onPeriodChange(status: TenantStatus, period: TxidInterval, isAdvance: boolean): void;
 }
 
-/** The actions behind the undo button of a receipt. */
+/** The actions that take back a change. Each asks for a confirmation. */
 export interface Undo {
   restoreTxid(txid: number, warning?: string): void;
   restoreTableAt(txid: number, table: string): void;

@@ -77,17 +77,18 @@ export function confirmTableRestore(tenant, commit, table) {
     async loadPlan(signal) {
       const body = { table, txid: commit.txid, ...readFieldValues(fields) };
       /** @type {RestoreTableResult} */
-      const report = await runDryRun(tenant, "restore-table", { ...body, replace: true }, signal);
-      const replacedCount = report.replaced_row_count;
+      const report = await runDryRun(tenant, "restore-table", { ...body, replace: true, allow_orphans: true }, signal);
+      const { replaced_row_count: replacedCount, orphan_count: orphanCount = 0 } = report;
       const summary = `It gets the ${formatQuantity(report.row_count, "row")} of this point. Other tables do not change.`;
       return {
-        request: { ...body, replace: replacedCount !== undefined },
+        request: { ...body, replace: replacedCount !== undefined, allow_orphans: orphanCount > 0 },
         label: replacedCount === undefined ? "Create table" : "Replace table",
         content: [
           replacedCount === undefined
             ? createNotice("neutral", `This creates the table “${report.table}”`, summary)
             : createNotice("warning", `This replaces the live table “${report.table}” and its ${formatQuantity(replacedCount, "row")}`, summary),
-          createFields({ Indexes: report.indexes.join(", ") || "None", Triggers: report.triggers.join(", ") || "None" }),
+          orphanCount > 0 && createNotice("bad", `This leaves ${formatQuantity(orphanCount, "row")} whose foreign key has no parent`),
+          createFields({ Indexes: [...report.indexes, ...report.search_indexes].join(", ") || "None", Triggers: report.triggers.join(", ") || "None" }),
         ],
       };
     },
