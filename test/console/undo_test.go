@@ -145,7 +145,7 @@ func TestRangeOfOneTableIsRevertedAndARefusalGivesItsReason(t *testing.T) {
 	b.inspectCommit(2)
 	b.waitForText("#diff", "CREATE TABLE customers")
 	b.clickElement("#revert")
-	b.waitForText("#plan [role=alert]", "schema")
+	b.waitForText("#plan [role=alert]", "changed the definition of table")
 	b.requireElementCount("dialog .primary:enabled, #answer:enabled", 0)
 }
 
