@@ -1,0 +1,213 @@
+package follow
+
+import (
+	"context"
+	"time"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/sourceapi"
+	"bilberry.dev/bilberry/internal/format/manifest"
+)
+
+const (
+	// closingTimeout is how long a request waits for the agent to close its time.
+	closingTimeout = sourceapi.HeartbeatInterval + 2*time.Second
+	pollInterval   = 10 * time.Millisecond
+)
+
+// timePlan has the commit times of a batch, and the periods that the manifest must have before them.
+type timePlan struct {
+	times   []chain.Time
+	periods []manifest.SourcePeriod
+}
+
+// planTimes times transactions, which follow head. No commit may be at or before closedTime, or after now.
+func planTimes(head chain.Position, closedTime, now chain.Time, transactions []sourceapi.Transaction) (plan timePlan) {
+	for index, transaction := range transactions {
+		commitTime := max(min(transaction.NotAfter, now), closedTime+1)
+		notBefore := transaction.NotBefore
+		if notBefore == 0 || notBefore > now.Add(sourceapi.MaxTimeInterval) {
+			notBefore = closedTime
+		}
+		txid := head.Txid + chain.Txid(index)
+		period := manifest.SourcePeriod{IsCaptured: !transaction.IsResync, Range: chain.Range{
+			FromTxid: txid, ToTxid: txid + 1, FromTime: min(notBefore, commitTime) + 1, ToTime: max(transaction.NotAfter, commitTime) - 1,
+		}}
+		if transaction.IsResync {
+			period.FromTime = max(period.FromTime, closedTime+1)
+			if changesNothing(transaction, head) {
+				period.ToTxid = txid
+			}
+		}
+		if width := time.Duration(period.ToTime - period.FromTime); width > sourceapi.MaxTimeInterval || transaction.IsResync && width >= 0 {
+			plan.addPeriod(period)
+		}
+		plan.times, closedTime = append(plan.times, commitTime), commitTime
+	}
+	return plan
+}
+
+func (p *timePlan) addPeriod(period manifest.SourcePeriod) {
+	if last := len(p.periods) - 1; last >= 0 && p.periods[last].CanMerge(period) {
+		p.periods[last] = p.periods[last].Merge(period)
+	} else {
+		p.periods = append(p.periods, period)
+	}
+}
+
+// assignTimes returns the commit times of transactions, once the manifest has the periods that those would hide.
+func (f *Feed) assignTimes(ctx context.Context, head chain.Position, transactions []sourceapi.Transaction) ([]chain.Time, error) {
+	first := transactions[0]
+	if first.IsResync {
+		if err := f.readRecord(ctx); err != nil {
+			return nil, err
+		}
+	}
+	closedTime := f.tenant.GetManifest().FindSourceClosedTime(head, f.getAcceptedWatermark())
+	if !first.IsResync || !changesNothing(first, head) {
+		closedTime = max(closedTime, head.Time)
+	}
+	plan := planTimes(head, closedTime, f.service.options.Clock.Now(), transactions)
+	if len(plan.periods) == 0 {
+		return plan.times, nil
+	}
+	return plan.times, f.tenant.UpdateManifest(ctx, func(next *manifest.Manifest) error {
+		if !next.IsFollowing() {
+			return newFencedError(next)
+		}
+		for _, period := range plan.periods {
+			// The time of the base of a gap proves nothing about the file.
+			if provenTime := next.FindSourceClosedTime(head); period.FromTxid == head.Txid && provenTime < head.Time {
+				period.FromTime = min(period.FromTime, provenTime+1)
+			}
+			next.AddSourcePeriod(period)
+		}
+		if first.IsResync {
+			// The period then refuses its times even before a later commit or watermark is stored.
+			next.Source.Watermark = next.Source.NewWatermark(head, plan.times[0]-1)
+			if changesNothing(first, head) {
+				next.Source.Watermark.Time++
+			}
+		}
+		return nil
+	})
+}
+
+// Acceptance is the owner's answer to a sourceapi.FileReport.
+type Acceptance struct {
+	sourceapi.FileReply
+	// Watermark, unless Agent is empty, belongs in the record of that agent.
+	Agent     string             `json:"agent,omitzero"`
+	Watermark manifest.Watermark `json:"watermark,omitzero"`
+}
+
+// AcceptReport does no I/O. It accepts only the watermark of a published txid, which the record can never make outdated.
+func (f *Feed) AcceptReport(report sourceapi.FileReport) (accepted Acceptance) {
+	head := f.tenant.GetHead()
+	accepted.FileReply = sourceapi.FileReply{Name: report.Session.Name, Cutover: f.getCutover()}
+	m, err := f.checkSession(report.Session)
+	if err == nil && hasDiverged(m, head, report.Base) {
+		err = newDivergedError(m.Name, head, report.Base)
+	}
+	if err != nil {
+		accepted.Error = failure.From(err)
+		return accepted
+	}
+	accepted.BackupTxid = f.tenant.GetBackupTxid()
+	f.setResyncing(report.IsResyncing)
+	now := f.service.options.Clock.Now()
+	isPlausible := head.Time < report.Watermark && report.Watermark <= now.Add(sourceapi.MaxTimeInterval)
+	if isPlausible && report.Base.Txid == head.Txid && head.Txid <= accepted.BackupTxid {
+		accepted.Agent, accepted.Watermark = m.Source.Agent, m.Source.NewWatermark(head, min(report.Watermark, now))
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		f.accepted = f.accepted.SelectLater(accepted.Watermark)
+	}
+	return accepted
+}
+
+// hasDiverged reports whether base is neither head nor a state from which the agent's commits have led there.
+func hasDiverged(m *manifest.Manifest, head chain.Position, base sourceapi.Base) bool {
+	if base.Txid >= head.Txid {
+		return base != sourceapi.GetBase(head)
+	}
+	_, crossesGap := m.FindGap(base.Txid, head.Txid)
+	return crossesGap
+}
+
+// RecordStoredWatermark states that the record of the tenant's agent has stored.
+func (f *Feed) RecordStoredWatermark(stored manifest.Watermark) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.accepted, f.stored = f.accepted.SelectLater(stored), f.stored.SelectLater(stored)
+}
+
+func (f *Feed) getAcceptedWatermark() manifest.Watermark {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.accepted
+}
+
+func (f *Feed) getStoredWatermark() manifest.Watermark {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.stored
+}
+
+func (f *Feed) setResyncing(isResyncing bool) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.isResyncing = isResyncing
+}
+
+// readRecord learns, once, the watermark that earlier owners have accepted.
+func (f *Feed) readRecord(ctx context.Context) error {
+	f.mutex.Lock()
+	hasReadRecord := f.hasReadRecord
+	f.mutex.Unlock()
+	if hasReadRecord {
+		return nil
+	}
+	m := f.tenant.GetManifest()
+	record, err := f.service.readRecord(ctx, m.Source.Agent)
+	if err != nil {
+		return failure.Errorf(failure.Unavailable, "read the watermark of tenant %q: %w", m.Name, err)
+	}
+	f.RecordStoredWatermark(record[m.Tenant])
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.hasReadRecord = true
+	return nil
+}
+
+// findClosedTime returns the time through which the store proves that it has every commit of the file.
+func (f *Feed) findClosedTime(m *manifest.Manifest) chain.Time {
+	return m.FindSourceClosedTime(f.tenant.GetStoredHead(), f.getStoredWatermark())
+}
+
+// WaitUntilClosed returns once the store proves which commit limit selects, or that cannot be expected soon.
+func (f *Feed) WaitUntilClosed(ctx context.Context, limit chain.Time) {
+	ctx, cancel := context.WithTimeout(ctx, closingTimeout)
+	defer cancel()
+	for m := f.tenant.GetManifest(); m.IsFollowing() && f.findClosedTime(m) < limit; m = f.tenant.GetManifest() {
+		if f.measureSilence() > sourceapi.SilenceTimeout || !contextutil.Sleep(ctx, pollInterval) {
+			return
+		}
+	}
+}
+
+// saveWatermark copies the watermark of a silent source into the manifest, which outlasts the agent's record.
+func (f *Feed) saveWatermark(ctx context.Context) error {
+	stored, saved := f.getStoredWatermark(), f.tenant.GetManifest().Source.Watermark
+	if saved.SelectLater(stored) == saved {
+		return nil
+	}
+	return f.tenant.UpdateManifest(ctx, func(next *manifest.Manifest) error {
+		if next.IsFollowing() {
+			next.Source.Watermark = next.Source.Watermark.SelectLater(stored)
+		}
+		return nil
+	})
+}
