@@ -1,0 +1,72 @@
+// Package agenttoken keeps the list of a cluster's agent tokens. A token is valid only while the list has its id.
+package agenttoken
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/store/layout"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/store/register"
+)
+
+// MaxTokenCount bounds the size of the list.
+const MaxTokenCount = 5000
+
+var listFormat = chain.Format{Name: "agent token list", Magic: "BBAG", Version: 1}
+
+// Decode parses a stored list. It refuses an unknown field, which may restrict a token.
+func Decode(data []byte) (tokens []adminapi.AgentToken, _ error) {
+	body, err := listFormat.DecodeEnvelope(data)
+	if err != nil {
+		return nil, err
+	}
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&tokens); err != nil {
+		return nil, fmt.Errorf("%s: %w: %w", listFormat.Name, err, chain.ErrUnsupportedVersion)
+	}
+	return tokens, nil
+}
+
+// Read returns the tokens, oldest first.
+func Read(ctx context.Context, store objectstore.Store) ([]adminapi.AgentToken, error) {
+	value, err := register.Read(ctx, store, layout.AgentTokens.FormatKey())
+	if errors.Is(err, objectstore.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return Decode(value.Data)
+}
+
+// Update replaces the list by the result of change, which may run more than once. A lost list counts as empty.
+func Update(ctx context.Context, store objectstore.Store, change func([]adminapi.AgentToken) ([]adminapi.AgentToken, error)) error {
+	const maxAttemptCount = 16
+	key := layout.AgentTokens.FormatKey()
+	for attempt := 1; ; attempt++ {
+		var tokens []adminapi.AgentToken
+		stored, err := register.IgnoreLoss(register.Heal(ctx, store, key))
+		if err == nil && len(stored.Data) > 0 {
+			tokens, err = Decode(stored.Data)
+		}
+		if err == nil {
+			tokens, err = change(tokens)
+		}
+		var body []byte
+		if err == nil {
+			body, err = json.Marshal(tokens)
+		}
+		if err == nil {
+			_, err = register.Overwrite(ctx, store, key, stored, 0, chain.AppendChecksum(append(listFormat.EncodeHeader(), body...)))
+		}
+		if !errors.Is(err, register.ErrConflict) || attempt == maxAttemptCount {
+			return err
+		}
+	}
+}
