@@ -35,7 +35,7 @@ func (m *Mirror) followAgentRecords(ctx context.Context) {
 // copyAgentRecords copies the list of agent tokens, and the watermark records whose ETag is not in copiedETags. Neither
 // belongs to a tenant, so the first shard does that. A watermark counts only beside the state and periods that it names.
 func (m *Mirror) copyAgentRecords(ctx context.Context, copiedETags map[string]string) error {
-	if !m.options.Shard.isFirst() {
+	if m.options.Shard.Index != 0 {
 		return nil
 	}
 	var changed []objectstore.ObjectInfo
