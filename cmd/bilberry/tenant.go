@@ -18,7 +18,7 @@ const syncNoticeDelay = 3 * time.Second
 
 func newTenantCommand() *cobra.Command {
 	return newGroupCommand("tenant", "Create, inspect, fork and restore tenants",
-		newTenantCreateCommand(), newTenantImportCommand(), newTenantExportCommand(), newTenantDeleteCommand(),
+		newTenantCreateCommand(), newTenantImportCommand(), newTenantCutoverCommand(), newTenantExportCommand(), newTenantDeleteCommand(),
 		newTenantListCommand(), newTenantStatusCommand(), newTenantChainCommand(), newTenantLogCommand(), newTenantDiffCommand(),
 		newTenantForkCommand(), newTenantForksCommand(), newTenantResetCommand(),
 		newTenantMarkCommand(), newTenantMarksCommand(), newTenantUnmarkCommand(),

@@ -43,6 +43,9 @@ func newTenantStatusCommand() *cobra.Command {
 }
 
 func formatStatus(status adminapi.TenantStatus) string {
+	if status.Source != nil && status.Source.State == adminapi.SourceCopying {
+		return formatTable(append([][]string{{"Tenant", status.Name + ", not backed up until its copy ends"}}, listSourceRows(status.SourceStatus)...))
+	}
 	rows := [][]string{
 		{"Tenant", fmt.Sprintf("%s (%s)", status.Name, status.ID)},
 		{"Owner", status.Owner},
@@ -54,7 +57,7 @@ func formatStatus(status adminapi.TenantStatus) string {
 		{"Retention", cmp.Or(status.Settings.Retention, "unknown, so nothing expires")},
 		{"Quotes", "double-quoted strings are " + formatDoubleQuotedStrings(status.Settings)},
 	}
-	rows = append(rows, listForkRows(status.ForkStatus)...)
+	rows = slices.Concat(rows, listForkRows(status.ForkStatus), listSourceRows(status.SourceStatus))
 	for _, restorable := range status.Restorable {
 		rows = append(rows, []string{"Restorable", formatRange(restorable)})
 	}

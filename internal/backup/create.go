@@ -41,6 +41,8 @@ type CreateRequest struct {
 	RefusesDoubleQuotedStrings bool
 	// InlinesSnapshot puts a database of one page into the manifest, which saves a round trip. It needs format 5.
 	InlinesSnapshot bool
+	// Source makes the tenant follow a file. It needs format 5.
+	Source *manifest.Source
 }
 
 // AllowsFormat reports whether every node of the cluster reads format.
@@ -74,7 +76,7 @@ func (s *Service) commitFirstManifest(
 	m := &manifest.Manifest{
 		Tenant: request.Tenant, Name: request.Name, PageSize: request.PageSize, PendingName: request.PendingName,
 		CreatedAt: cmp.Or(request.Owner.ClosedTime, first.CreatedAt), Owner: request.Owner, Compacted: first.Base,
-		Retention: manifest.Retention{Period: s.options.Retention},
+		Retention: manifest.Retention{Period: s.options.Retention}, Source: request.Source,
 	}
 	m.SetDoubleQuotedStrings(!request.RefusesDoubleQuotedStrings, first.Base.Txid)
 	if parent := request.Parent; parent != nil {

@@ -109,6 +109,9 @@ func (m *Mirror) RunPass(ctx context.Context) (Report, error) {
 		err = parallel.ForEach(ctx, reports, tenantConcurrency, m.syncTenant)
 		hasProgress = m.GetReport().CountTenants(StateWaiting) < len(reports)
 	}
+	if err == nil {
+		err = m.copyAgentRecords(ctx, map[string]string{})
+	}
 	return m.GetReport(), err
 }
 

@@ -211,6 +211,9 @@ func (s *tenantSync) prepareStoredManifest(ctx context.Context) error {
 		return nil
 	}
 	next := s.stored.Clone()
+	if original.HasSourcePeriodsBeyond(next) {
+		next.Source = original.Source
+	}
 	if next.Tokens = original.Tokens; original.IsDeleted() && !s.stored.IsDeleted() {
 		next.DeletedAt, next.HasHeldName, next.PendingName = original.DeletedAt, original.HasHeldName, nil
 	}

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -30,6 +31,9 @@ func (r *Repairer) listPackSources(ctx context.Context, ref segment.Ref) (source
 		streams = append(streams, m.Owner.Stream)
 	}
 	needed := chain.Range{FromTxid: ref.FirstTxid, FromTime: ref.FirstTime, ToTxid: ref.Last.Txid, ToTime: ref.Last.Time}
+	if m.IsCapturedTxid(ref.FirstTxid) {
+		needed.ToTime = math.MaxInt64 // An agent may have delivered the commits long after their time.
+	}
 	for _, id := range streams {
 		tails, err := stream.ReadCompactedTails(ctx, store, id, m.Tenant, needed)
 		if err != nil {

@@ -36,7 +36,8 @@ func (r *Reader) FindCompleteness(ctx context.Context) (result Completeness, err
 	err = r.runWithReload(ctx, &damageSet{}, func(current *view) error {
 		loaded, err := current.loadTail(ctx)
 		if err == nil {
-			result = Completeness{Through: loaded.closedTime, IsSealed: loaded.isSealed}
+			result.IsSealed = loaded.isSealed && !current.manifest.IsFollowing()
+			result.Through, err = current.limitToSource(ctx, loaded.head, loaded.closedTime)
 		}
 		return err
 	})

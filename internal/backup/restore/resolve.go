@@ -29,6 +29,9 @@ func (v *view) resolvePoint(ctx context.Context, point chain.Point, ignoreRetent
 		position, err = v.resolveBeforeLoss(ctx, *point.Time, err)
 	}
 	if point.Time != nil && err == nil {
+		err = v.checkCaptured(ctx, *point.Time, position)
+	}
+	if point.Time != nil && err == nil {
 		err = v.checkCertain(ctx, *point.Time, position)
 	}
 	return position, err

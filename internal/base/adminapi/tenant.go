@@ -52,6 +52,7 @@ type TenantStatus struct {
 	DeletedAt            *time.Time     `json:"deleted_at,omitempty"`
 	Settings             TenantSettings `json:"settings,omitzero"`
 	ForkStatus
+	SourceStatus
 }
 
 // TenantSettings are the settings that are stored with a tenant.

@@ -116,6 +116,9 @@ func (r *recovery) describeTenant(t *tenant) (entry TenantReport, isReported boo
 			return entry, true
 		}
 	}
+	if m.IsCapturedTxid(last.Txid) {
+		closedTime = min(closedTime, m.FindSourceClosedTime(last))
+	}
 	entry.LastTxid, entry.LastTime, entry.CompleteThrough = last.Txid, last.Time.AsTime(), closedTime.AsTime()
 	entry.ContinuedTxid = last.Txid + manifest.RecoveryGapTxidCount
 	return entry, true

@@ -32,13 +32,15 @@ type nameRequest struct {
 	Name string
 	// MayReuse allows Name to be that of a deleted tenant.
 	MayReuse bool
+	// MayReuseFollowed allows that only if the deleted tenant followed a file.
+	MayReuseFollowed bool
 	// Creator is the owner token that asks for a fork, if any. It may reuse the names of its tenant's deleted forks.
 	Creator manifest.Creator
 }
 
 func (r nameRequest) mayReplace(current *manifest.Manifest) bool {
 	isOwnFork := r.Creator != (manifest.Creator{}) && catalog.MayReuseName(r.Creator, current)
-	return current.IsDeleted() && (r.MayReuse || isOwnFork)
+	return current.IsDeleted() && (r.MayReuse || isOwnFork || r.MayReuseFollowed && current.IsFollowing())
 }
 
 // Create makes an empty tenant on this node.
@@ -215,6 +217,7 @@ func (c *creation) commitCreation(ctx context.Context) error {
 		return action.MarkOutcomeUnknown(err)
 	}
 	c.tenant.backup.Store(tenantBackup)
+	c.tenant.startFeed()
 	c.tenant.host.registry.changes.recordChange(c.tenant.id)
 	return action.MarkPartialEffect(c.executor.local.RemoveCreationMarker())
 }

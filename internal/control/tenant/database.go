@@ -40,6 +40,9 @@ type database struct {
 	// getBackup returns nil until the tenant's backup has started.
 	getBackup func() *backup.Tenant
 
+	// feedLock is held by an agent's writer, which has no session.
+	feedLock contextutil.Mutex
+
 	openGroup  singleflight.Group
 	retry      openRetry
 	filesMutex contextutil.Mutex // held while the page store opens or closes; taken before mutex
@@ -264,6 +267,8 @@ func (d *database) tryOpenSession(
 
 // endSessions gives the open sessions sessionDrainTimeout to finish, and then closes them.
 func (d *database) endSessions() {
+	d.feedLock.Lock()
+	defer d.feedLock.Unlock()
 	d.mutex.Lock()
 	sessions := d.engine
 	d.engine = nil

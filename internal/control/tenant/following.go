@@ -31,6 +31,9 @@ func startFollowService(shared *host) *follow.Service {
 // GetFollowService returns the initial copies of this node.
 func (m *Manager) GetFollowService() *follow.Service { return m.host.following }
 
+// IsUpgraded reports whether every node reads format 5.
+func (m *Manager) IsUpgraded() bool { return m.host.isUpgraded() }
+
 // GetFeed returns nil unless the tenant follows a file, or did until a cutover.
 func (t *Tenant) GetFeed() *follow.Feed { return t.feed.Load() }
 
@@ -195,9 +198,9 @@ func (t *Tenant) resolveWritablePoint(ctx context.Context, point chain.Point) (c
 	if err != nil || !t.getBackup().Manifest().IsCapturedTxid(position.Txid) {
 		return position, err
 	}
-	options, closeShare := t.newPageOptions()
-	defer closeShare()
-	pages, err := t.getBackup().NewReader().OpenPages(ctx, position, options)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	pages, err := t.openPastPages(ctx, position, t.newPastPageOptions(ctx))
 	if err != nil {
 		return position, action.MarkTransient(err)
 	}

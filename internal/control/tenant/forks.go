@@ -195,5 +195,5 @@ func (p forkParty) GetTail() stream.Tail             { return p.host.Stream.Tail
 func (p forkParty) GetResourceOwner() resource.Owner { return p.share }
 
 func (p forkParty) ResolvePoint(ctx context.Context, point chain.Point) (chain.Position, error) {
-	return p.resolvePoint(ctx, p.host.Store, point)
+	return p.resolveWritablePoint(ctx, point)
 }

@@ -15,6 +15,7 @@ import (
 	"bilberry.dev/bilberry/internal/control/action"
 	"bilberry.dev/bilberry/internal/control/admission"
 	"bilberry.dev/bilberry/internal/control/failover"
+	"bilberry.dev/bilberry/internal/control/follow"
 	"bilberry.dev/bilberry/internal/control/fork"
 	"bilberry.dev/bilberry/internal/control/localcopy"
 	"bilberry.dev/bilberry/internal/control/ownercall"
@@ -52,6 +53,7 @@ type host struct {
 	history       *admission.History
 	owners        ownercall.Client
 	forks         *fork.Service
+	following     *follow.Service
 	// recoveries bounds the databases that open in the background, and readBacks the verifications before evictions.
 	recoveries, readBacks *semaphore.Weighted
 }
@@ -84,6 +86,7 @@ func newHost(ctx context.Context, options Options) *host {
 		Tasks: shared.tasks, SendOffer: shared.sendOffer, RequestPages: shared.requestPages,
 		CheckOwnerIsHydrated: shared.checkOwnerIsHydrated,
 	})
+	shared.following = startFollowService(shared)
 	shared.transfers = newTransferService(shared)
 	if err := shared.copies.Collector.AdoptRetiredCopies(); err != nil {
 		slog.Warn("listing the retired copies failed", "error", err)

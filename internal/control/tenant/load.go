@@ -60,6 +60,7 @@ func (l *load) loadTenant(ctx context.Context) (lifecycle.Event, error) {
 	tenant.database.filesMutex.Lock()
 	tenant.backup.Store(shared.Backups.Adopt(l.current, source{tenant}))
 	tenant.database.filesMutex.Unlock()
+	tenant.startFeed()
 	shared.registry.changes.recordChange(current.Tenant)
 	if shared.inherited.removeEntry(current.Tenant).hasHeldName {
 		tenant.hasHeldName.Store(true)

@@ -41,6 +41,9 @@ func (t *Tenant) resolvePublishedPoint(ctx context.Context, store objectstore.St
 			return chain.Position{}, err
 		}
 	}
+	if feed := t.GetFeed(); feed != nil && point.Time != nil {
+		feed.WaitUntilClosed(ctx, *point.Time)
+	}
 	var unpublishedRanges []clock.UncertainRange
 	if point.Time != nil {
 		var err error

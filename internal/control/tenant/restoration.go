@@ -37,7 +37,7 @@ func (t *Tenant) Restore(ctx context.Context, parameters adminapi.RestoreParamet
 
 func (t *Tenant) newPointResolver(point chain.Point) targetResolver {
 	return func(ctx context.Context) (*restore.Reader, chain.Position, error) {
-		position, err := t.resolvePoint(ctx, t.host.Store, point)
+		position, err := t.resolveWritablePoint(ctx, point)
 		return t.getBackup().NewReader(), position, err
 	}
 }
@@ -65,6 +65,9 @@ func (t *Tenant) restoreFrom(
 		return outcome, err
 	}
 	defer releaseKey()
+	if err := t.checkWritable(); err != nil {
+		return outcome, err
+	}
 	isUndeletion, target := t.IsDeleted(), restoreTarget{tenant: t}
 	if repeated, err := t.findRepeatedRestore(ctx, parameters); err != nil {
 		return outcome, err

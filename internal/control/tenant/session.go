@@ -89,6 +89,14 @@ func (t *Tenant) Export(ctx context.Context) (ExportView, error) {
 type commitGate struct{ *Tenant }
 
 func (g commitGate) AdmitWrite(ctx context.Context, isDeletion bool) error {
+	if err := g.checkWritable(); err != nil {
+		return &engine.Error{Code: engine.CodeReadOnly, Message: err.Error()}
+	}
+	return g.admitToLog(ctx, isDeletion)
+}
+
+// admitToLog is AdmitWrite for any writer, an agent included.
+func (g commitGate) admitToLog(ctx context.Context, isDeletion bool) error {
 	if g.requests.isReadOnly() {
 		return g.requests.newPausedError()
 	}

@@ -30,6 +30,9 @@ func (t *Tenant) waitUntilResumed(ctx context.Context) error {
 
 // GetStatus returns the current state of the tenant and its backup.
 func (t *Tenant) GetStatus(ctx context.Context) (adminapi.TenantStatus, error) {
+	if feed := t.GetFeed(); feed != nil {
+		feed.PrepareStatus(ctx)
+	}
 	err := t.confirmServing(ctx)
 	return t.LocalStatus(), err
 }
@@ -46,7 +49,7 @@ func (t *Tenant) LocalStatus() adminapi.TenantStatus {
 	}
 	copyState := t.executor.GetState().Copy
 	lacksFiles := copyState == lifecycle.CopyAbsent || current.Protection() == manifest.Unrepairable && copyState != lifecycle.CopyComplete
-	return adminapi.TenantStatus{
+	status := adminapi.TenantStatus{
 		Name:                 t.name,
 		ID:                   t.id,
 		Owner:                t.host.Config.NodeID,
@@ -69,6 +72,10 @@ func (t *Tenant) LocalStatus() adminapi.TenantStatus {
 		DeletedAt:            adminapi.NewOptionalTime(deletedAt),
 		ForkStatus:           describeFork(current),
 	}
+	if feed := t.GetFeed(); feed != nil {
+		feed.DescribeSource(&status)
+	}
+	return status
 }
 
 // measureLag returns the age of the oldest unpublished commit. If the log no

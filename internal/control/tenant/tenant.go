@@ -11,6 +11,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/progress"
 	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/control/action"
+	"bilberry.dev/bilberry/internal/control/follow"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/log/nodelog"
@@ -32,6 +33,7 @@ type Tenant struct {
 	deletionLogLimit atomic.Int64
 	// backup is set before the tenant serves a request, but its jobs may start earlier.
 	backup atomic.Pointer[backup.Tenant]
+	feed   atomic.Pointer[follow.Feed]
 
 	requests  *requestGate
 	database  *database

@@ -20,6 +20,8 @@ var (
 	extendedManifestFormat = chain.Format{Name: "manifest", Magic: manifestFormat.Magic, Version: 0x80 | manifestFormat.Version}
 	// layerManifestFormat has that body too. A release that cannot read layers refuses it.
 	layerManifestFormat = chain.Format{Name: "manifest", Magic: manifestFormat.Magic, Version: 2}
+	// sourceManifestFormat has that body too. A release that would resolve the times of a Source like others refuses it.
+	sourceManifestFormat = chain.Format{Name: "manifest", Magic: manifestFormat.Magic, Version: 3}
 )
 
 // firstReleaseRetention is the default of the first release, which stores no retention.
@@ -44,6 +46,9 @@ func Encode(m *Manifest) ([]byte, error) {
 // selectFormat excludes the first release, which drops unknown fields, from a manifest that
 // would then forget its retired txids or expire history that an operator asked to keep.
 func (m *Manifest) selectFormat() chain.Format {
+	if m.Source != nil {
+		return sourceManifestFormat
+	}
 	for _, generation := range m.Generations {
 		if slices.ContainsFunc(generation.Segments, segment.Ref.IsLayer) {
 			return layerManifestFormat
@@ -58,7 +63,7 @@ func (m *Manifest) selectFormat() chain.Format {
 // Decode parses and validates the output of Encode. It accepts unknown fields, so that a restore still works.
 func Decode(data []byte) (_ *Manifest, err error) {
 	m, format := new(Manifest), manifestFormat
-	for _, other := range []chain.Format{extendedManifestFormat, layerManifestFormat} {
+	for _, other := range []chain.Format{extendedManifestFormat, layerManifestFormat, sourceManifestFormat} {
 		if bytes.HasPrefix(data, other.EncodeHeader()) {
 			format = other
 		}

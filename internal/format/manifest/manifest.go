@@ -31,6 +31,8 @@ type Manifest struct {
 	ExpiresAt chain.Time `json:"expires_at,omitempty"`
 	// Origin outlasts the first generation of a fork. Use FindOrigin.
 	Origin *Origin `json:"origin,omitempty"`
+	// Source is nil unless the tenant follows a file, or did until a cutover.
+	Source *Source `json:"source,omitempty"`
 
 	Owner Ownership `json:"owner"`
 	// Writer is the last incarnation of an owner that changed the manifest.

@@ -116,9 +116,9 @@ func (p SourcePeriod) Merge(other SourcePeriod) SourcePeriod {
 	}}
 }
 
-// CanMerge reports whether p and other are of one kind, and overlap.
+// CanMerge reports whether p and other are of one kind, and overlap or adjoin.
 func (p SourcePeriod) CanMerge(other SourcePeriod) bool {
-	return p.IsCaptured == other.IsCaptured && p.FromTime <= other.ToTime && other.FromTime <= p.ToTime
+	return p.IsCaptured == other.IsCaptured && p.FromTime-1 <= other.ToTime && other.FromTime-1 <= p.ToTime
 }
 
 // AddSourcePeriod merges added into the periods of m, and removes those that have expired.

@@ -18,9 +18,12 @@ func (t *TenantLog) assignCommitTimeLocked(entry *Entry) {
 		entry.TimeError = observer.BoundError() // It is read first, because a correction of the clock in between would clear it.
 	}
 	now := t.log.clock.Now()
-	entry.Record.Time = max(now, t.log.closedTime+1, t.minTime+1)
+	logTime := max(now, t.log.closedTime+1, t.minTime+1)
+	if !entry.IsCaptured {
+		entry.Record.Time = logTime
+	}
 	if observer != nil {
-		observer.ObserveCommit(t.id, entry.Record.Time, now)
+		observer.ObserveCommit(t.id, logTime, now)
 	}
 }
 

@@ -41,6 +41,9 @@ const timeErrorFlag = 0x20
 // summaryFlag is added to the stored KindRecord if the record's summary follows it and its hashes. It needs format 5.
 const summaryFlag = 0x10
 
+// capturedFlag is added to the stored KindRecord if Entry.IsCaptured is set. It needs format 5.
+const capturedFlag = 0x08
+
 // Entry is the payload of one log frame.
 type Entry struct {
 	Kind   Kind
@@ -51,6 +54,8 @@ type Entry struct {
 	Record chain.Record // KindRecord
 	// TimeError, in a Final record, is the possible error of its commit time.
 	TimeError clock.ErrorBound
+	// IsCaptured, in a Final record, means that an agent has set its commit time, to which no closed time applies.
+	IsCaptured bool
 
 	OwnershipEpoch uint64         // KindAttach and KindDetach
 	Head           chain.Position // KindAttach and KindDetach
@@ -77,6 +82,9 @@ func AppendEntry(buffer []byte, entry *Entry) []byte {
 	}
 	if entry.Record.Summary.Changes != "" {
 		kind |= summaryFlag
+	}
+	if entry.IsCaptured {
+		kind |= capturedFlag
 	}
 	if entry.TimeError != (clock.ErrorBound{}) {
 		kind |= timeErrorFlag
@@ -130,6 +138,9 @@ func DecodeEntry(payload []byte, entry *Entry) error {
 	decoder := chain.NewDecoder(payload)
 	*entry = Entry{Record: chain.Record{Patches: entry.Record.Patches[:0]}}
 	kind := decoder.ReadUvarint()
+	if entry.IsCaptured = kind&capturedFlag != 0 && kind&(capturedFlag-1) == uint64(KindRecord); entry.IsCaptured {
+		kind &^= capturedFlag
+	}
 	entry.Kind = Kind(kind) &^ (hashesFlag | timeErrorFlag | summaryFlag)
 	entry.Tenant = decoder.ReadTenantID()
 	switch {

@@ -3,6 +3,7 @@ package nodelog
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sort"
 	"sync/atomic"
@@ -157,13 +158,13 @@ func (t *TenantLog) Detach(ownershipEpoch uint64, head chain.Position) (chain.Ti
 	return closedTime, nil
 }
 
-// Append logs record. For a Final record it assigns and returns the commit time.
+// Append logs record. For a Final record it returns the commit time, which it assigns unless the record has one.
 func (t *TenantLog) Append(record chain.Record) (chain.Time, error) {
 	// The log is a sequence, so a part that no replica can store would stop the commits of every tenant.
 	if !record.Final && t.log.AreReplicasFull() {
 		return 0, failure.Errorf(failure.BacklogFull, "no log replica has disk space for part %d of the transaction", record.Part)
 	}
-	entry := Entry{Kind: KindRecord, Tenant: t.id, Record: record}
+	entry := Entry{Kind: KindRecord, Tenant: t.id, Record: record, IsCaptured: record.Final && record.Time != 0}
 	end, err := t.appendEntry(&entry)
 	if err == nil && !record.Final && end > bulkWindow {
 		// Closing the leader ends this wait.
@@ -182,6 +183,9 @@ func (t *TenantLog) appendEntry(entry *Entry) (end uint64, err error) {
 	if !t.attached || record.Txid != t.head.Txid+1 {
 		return 0, failure.Errorf(failure.Unavailable,
 			"tenant %s cannot log txid %d: attached is %t and the last txid is %d", t.id, record.Txid, t.attached, t.head.Txid)
+	}
+	if entry.IsCaptured && record.Time <= t.head.Time {
+		return 0, fmt.Errorf("txid %d of tenant %s has the commit time %s, expected one after %s", record.Txid, t.id, record.Time, t.head.Time)
 	}
 	if record.Part == 0 {
 		t.truncateLocked(record.Txid)
@@ -203,7 +207,7 @@ func (t *TenantLog) indexLocked(file *logfile.Log, entry *Entry) {
 	t.size.Add(int64(size))
 	t.totalSize.Add(int64(size))
 	if record.Final {
-		t.head, t.minTime = record.Position, record.Time
+		t.head, t.minTime = record.Position, max(t.minTime, record.Time)
 	}
 }
 

@@ -198,7 +198,7 @@ func (c *cutter) scanLog() error {
 		if err != nil {
 			return err
 		}
-		if record := &entry.Record; entry.Kind == nodelog.KindRecord && record.Final && record.Time <= c.closure.closedTime {
+		if record := &entry.Record; entry.Kind == nodelog.KindRecord && record.Final && !entry.IsCaptured && record.Time <= c.closure.closedTime {
 			return newEntryError(&entry, fmt.Errorf("commit time %s does not exceed the closed time %s", record.Time, c.closure.closedTime))
 		}
 		if err := c.batcher.addEntry(&entry); err != nil {

@@ -17,6 +17,7 @@ import (
 // Backend is the node behind the admin API. Object keys in results and errors are
 // relative to the store prefix; the API converts them to bucket keys.
 type Backend interface {
+	SourceBackend
 	// PlaceTenant returns the node that should own a new tenant, which is none of the excluded node ids.
 	PlaceTenant(ctx context.Context, excluded []string) (peer.Address, error)
 	// IsDraining reports whether this node refuses new tenants. Create, Import and Fork then fail
@@ -80,6 +81,8 @@ type ForkRequest struct {
 type Tenant interface {
 	gateway.Tenant
 	ForkRelations
+	// GetFeed returns nil unless the tenant follows a file, or did until a cutover.
+	GetFeed() Feed
 	MarkCalls
 	UndoCalls
 	DiffReader

@@ -14,11 +14,11 @@ func (h *Handler) listTenantEndpoints() []gateway.Endpoint {
 	const tenant, owner = "/v1/tenants/{name}", adminapi.AccessOwner
 	point, expectedID := []string{"txid", "timestamp", "mark", "expected_id"}, []string{"expected_id"}
 	onOwner, repeatable := h.routeToOwner, h.operations.MakeRepeatable
-	return []gateway.Endpoint{
+	return append(h.listSourceEndpoints(), []gateway.Endpoint{
 		{Pattern: "PUT " + tenant, Name: "create", Query: []string{"dry_run", "allow"}, Body: gateway.JSONOrDatabaseBody,
 			Serve: h.serveCreate},
 		{Pattern: "GET " + tenant, Name: "get_status", Access: owner, Query: []string{"include_deleted"}, AllowsDeleted: true,
-			AllowsID: true, Serve: onOwner(serveStatus)},
+			AllowsID: true, Serve: h.serveStatusOrCopy},
 		{Pattern: "PATCH " + tenant, Name: "update_settings", Body: gateway.JSONBody, AllowsDeleted: true,
 			AllowsID: true, Serve: onOwner(h.serveUpdateSettings)},
 		{Pattern: "DELETE " + tenant, Name: "delete", Access: owner, ForkRule: gateway.CreatorOrForkToken,
@@ -62,7 +62,7 @@ func (h *Handler) listTenantEndpoints() []gateway.Endpoint {
 			Body: gateway.JSONBody, Serve: onOwner(h.serveCreateToken)},
 		{Pattern: "POST " + tenant + "/tokens/revoke", Name: "revoke_tokens", Access: owner, ForkRule: gateway.CreatorOnly,
 			Body: gateway.JSONBody, AllowsDeleted: true, Serve: onOwner(h.serveRevokeTokens)},
-	}
+	}...)
 }
 
 func (h *Handler) listClusterEndpoints() []gateway.Endpoint {

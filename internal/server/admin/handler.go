@@ -2,6 +2,8 @@
 package admin
 
 import (
+	"sync"
+
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/control/health"
@@ -31,19 +33,26 @@ type Handler struct {
 	detector     *health.Detector
 	expiryClock  clock.Clock
 	recordPeriod func(chain.TenantID, *engine.Ownership)
+	// watermarkWrites has the agents whose record this node is writing.
+	watermarkWrites sync.Map
 }
 
 // NewHandler returns a Handler. The local tenants of options.Gateway must implement Tenant.
 func NewHandler(options Options) *Handler {
-	return &Handler{
+	h := &Handler{
 		gateway: options.Gateway, operations: options.Operations, backend: options.Backend,
 		detector:    health.NewDetector(options.Gateway.Config.NodeID, options.Gateway.Membership),
 		expiryClock: options.ExpiryClock, recordPeriod: options.RecordPeriod, readAuditor: options.Gateway.NewReadAuditor(),
 	}
+	options.Gateway.CheckAgentToken = h.newAgentTokenCache().CheckToken
+	return h
 }
 
 // HandlePeers makes server answer the calls that the Handlers of other nodes make.
-func (h *Handler) HandlePeers(server *peer.Server) { forkMethod.Handle(server, h.forkForPeer) }
+func (h *Handler) HandlePeers(server *peer.Server) {
+	forkMethod.Handle(server, h.forkForPeer)
+	h.handleSourcePeers(server)
+}
 
 // tenantHandler serves a call on the tenant's owner, after authorisation.
 type tenantHandler = func(*gateway.Call, Tenant) error

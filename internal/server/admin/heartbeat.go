@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"slices"
-	"sync"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
@@ -181,12 +180,6 @@ func (h *Handler) recordStoredWatermarks(ctx context.Context, watermarks []store
 		}
 	}
 	return struct{}{}, nil
-}
-
-// watermarkWrites has the agents whose record this node is writing.
-type watermarkWrites struct {
-	running sync.Map
-	ended   sync.WaitGroup
 }
 
 // startWatermarkWrites stores the accepted watermarks of reports in the background, since the reply does not depend on that.

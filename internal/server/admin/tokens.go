@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/server/auth"
@@ -68,7 +69,7 @@ func (h *Handler) serveRevokeTokens(c *gateway.Call, tenant Tenant) error {
 	if err := c.DecodeBody(&body); err != nil {
 		return err
 	}
-	target, err := h.identifyRevokedToken(body, tenant)
+	target, err := h.identifyRevokedToken(body, tenant.ID())
 	if err != nil {
 		return err
 	}
@@ -84,17 +85,18 @@ func (h *Handler) serveRevokeTokens(c *gateway.Call, tenant Tenant) error {
 	return c.WriteResult(adminapi.RevokeResult{Revoked: target.TokenID}, err)
 }
 
-func (h *Handler) identifyRevokedToken(request adminapi.RevokeRequest, tenant Tenant) (auth.Identity, error) {
+// identifyRevokedToken takes the zero tenant for an agent token.
+func (h *Handler) identifyRevokedToken(request adminapi.RevokeRequest, tenant chain.TenantID) (auth.Identity, error) {
 	switch request {
 	case adminapi.RevokeRequest{}:
 	case adminapi.RevokeRequest{All: true}:
 		return auth.Identity{TokenID: "all"}, nil
 	case adminapi.RevokeRequest{ID: request.ID}:
-		return auth.Identity{TokenID: request.ID}, auth.ValidateTokenID(tenant.ID(), request.ID)
+		return auth.Identity{TokenID: request.ID}, auth.ValidateTokenID(tenant, request.ID)
 	case adminapi.RevokeRequest{Token: request.Token}:
 		identity, err := h.gateway.Authenticator.ParseToken(request.Token)
-		if err != nil || identity.Tenant != tenant.ID() {
-			return auth.Identity{}, failure.Errorf(failure.InvalidRequest, `field "token" is not a token of this tenant`)
+		if err != nil || identity.Tenant != tenant {
+			return auth.Identity{}, failure.Errorf(failure.InvalidRequest, `field "token" is not %s`, auth.DescribeHolder(tenant))
 		}
 		return identity, nil
 	}

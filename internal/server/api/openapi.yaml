@@ -272,6 +272,60 @@ paths:
         "200": {description: Checked., content: {application/json: {schema: {$ref: "#/components/schemas/VerifyResult"}}}}
         "202": *operation
         default: *error
+  /v1/tenants/{name}/cutover:
+    parameters: *tenant
+    post:
+      operationId: cutover
+      summary: Make a followed tenant writable and its file read-only, once both are proved equal. A repetition finishes an interrupted call.
+      parameters: *async
+      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/CutoverRequest"}}}}
+      responses:
+        "200": {description: The status afterwards., content: {application/json: {schema: {$ref: "#/components/schemas/CutoverResult"}}}}
+        "202": *operation
+        default: *error
+  /v1/tenants/{name}/source:
+    parameters: *tenant
+    put:
+      operationId: register_source
+      summary: For bilberry agent, as are the next five calls. An agent token suffices. Start a session that ends all earlier ones, or an initial copy.
+      requestBody: &agent_json {required: true, content: {application/json: {schema: {type: object, description: See docs/internals/following.md.}}}}
+      responses: &agent_reply
+        "200": {description: See docs/internals/following.md., content: {application/json: {schema: {type: object}}}}
+        default: *error
+  /v1/tenants/{name}/source/page-hashes:
+    parameters: *tenant
+    post:
+      operationId: read_page_hashes
+      summary: Hash consecutive pages, staged ones included.
+      requestBody: &agent_binary {required: true, content: {application/octet-stream: *file}}
+      responses: {"200": {description: The hashes., content: {application/octet-stream: *file}}, default: *error}
+  /v1/tenants/{name}/source/pages:
+    parameters: *tenant
+    post: {operationId: stage_pages, summary: "Stage pages of a copy, a resync or a large transaction.", requestBody: *agent_binary, responses: *agent_reply}
+  /v1/tenants/{name}/source/transactions:
+    parameters: *tenant
+    post: {operationId: commit_transactions, summary: Commit transactions on a given txid and checksum., requestBody: *agent_binary, responses: *agent_reply}
+  /v1/tenants/{name}/source/cutover-report:
+    parameters: *tenant
+    post: {operationId: report_cutover, summary: Report a step of a cutover and get the next one., requestBody: *agent_json, responses: *agent_reply}
+  /v1/sources/heartbeat:
+    post: {operationId: send_heartbeat, summary: Send the watermarks of all files of one agent., requestBody: *agent_binary, responses: *agent_reply}
+  /v1/agent-tokens:
+    post:
+      operationId: create_agent_token
+      summary: Issue a token that only creates and feeds followed tenants under a name prefix.
+      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/AgentTokenRequest"}}}}
+      responses: {"200": {description: The token., content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}}, default: *error}
+    get:
+      operationId: list_agent_tokens
+      summary: List the valid agent tokens, without their secrets.
+      responses: {"200": {description: All of them., content: {application/json: {schema: {$ref: "#/components/schemas/AgentTokenList"}}}}, default: *error}
+  /v1/agent-tokens/revoke:
+    post:
+      operationId: revoke_agent_tokens
+      summary: Revoke one agent token, or all. The call takes 5 s, after which no node that reaches the store accepts them.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/RevokeRequest"}}}}
+      responses: {"200": {description: Revoked., content: {application/json: {schema: {$ref: "#/components/schemas/RevokeResult"}}}}, default: *error}
   /v1/tenants/{name}/move:
     parameters: *tenant
     post:
@@ -467,7 +521,7 @@ components:
           type: string
           enum: [invalid_request, unauthorized, forbidden, not_found, tenant_not_found, tenant_exists, conflict,
             not_backed_up, point_expired, object_missing, object_corrupt, too_large, rate_limited, backlog_full,
-            timestamp_uncertain, unavailable, outcome_unknown, internal]
+            timestamp_uncertain, not_captured, source_fenced, source_diverged, unavailable, outcome_unknown, internal]
         message: *string
         key: {type: string, description: The bucket-relative key of the missing or corrupt object.}
         from_txid: {type: integer, description: The first txid that an uncertain timestamp may select.}
@@ -605,6 +659,38 @@ components:
         forked_from: &origin {type: object, properties: {tenant: *string, tenant_id: *hex, txid: *integer}}
         expires_at: {type: string, format: date-time, description: When the fork is deleted.}
         shared: {type: boolean, description: True while the fork reads its source's objects and stores only its changes.}
+        source: {$ref: "#/components/schemas/Source"}
+        uncaptured: {type: array, items: {$ref: "#/components/schemas/Range"}, description: "The periods whose commits the agent missed, with the txids before and after each."}
+    Source:
+      type: object
+      description: The file that a read-only tenant follows.
+      required: [state, host, path, last_contact_at]
+      properties:
+        state: {type: string, enum: [copying, following, resyncing, silent]}
+        host: *string
+        path: *string
+        last_contact_at: *time
+        copied_bytes: {type: integer, description: The size of the pages that a copy or resync has staged.}
+        cutover: {type: string, enum: [verify, fence], description: The step of a cutover that is under way.}
+    CutoverRequest:
+      type: object
+      properties: {dry_run: *boolean, abort: *boolean}
+    CutoverResult:
+      allOf:
+        - {$ref: "#/components/schemas/TenantStatus"}
+        - type: object
+          properties:
+            txid: {type: integer, description: The state at which file and tenant were proved equal.}
+            checksum: *hex
+            pause_seconds: {type: number, description: How long neither side accepted writes.}
+            import: {$ref: "#/components/schemas/ImportReport"}
+    AgentTokenRequest:
+      type: object
+      properties: {name_prefix: {type: string, description: Without it any name is allowed.}, expires_at: *time, expires_in: *string}
+    AgentTokenList:
+      type: object
+      properties:
+        tokens: {type: array, items: {type: object, properties: {id: *string, name_prefix: *string, created_at: *time, expires_at: *optional_time}}}
     TenantSettings:
       type: object
       properties:

@@ -93,6 +93,7 @@ func TestOpenAPISchemasHaveExactlyTheFieldsOfTheWireTypes(t *testing.T) {
 		adminapi.GenerationList{}, adminapi.ForkResult{}, adminapi.RestoreResult{}, adminapi.VerifyResult{}, adminapi.Token{},
 		adminapi.RevokeResult{}, adminapi.NodeList{}, adminapi.DrainResult{}, adminapi.AcceptLossResult{}, adminapi.Fleet{}, adminapi.Operation{},
 		adminapi.RevertRequest{}, adminapi.RevertResult{}, adminapi.RestoreTableRequest{}, adminapi.RestoreTableResult{},
+		adminapi.CutoverRequest{}, adminapi.CutoverResult{}, adminapi.AgentTokenRequest{}, adminapi.AgentTokenList{},
 		adminapi.RemoveNodeRequest{}, adminapi.RemoveNodeResult{}, adminapi.CommitList{}, adminapi.DiffPage{},
 	} {
 		wireType := reflect.TypeOf(value)

@@ -2,6 +2,7 @@ package auth
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
@@ -18,6 +19,7 @@ func IsValidAccess(access adminapi.Access) bool { return slices.Contains(accessL
 
 // Grant is what a tenant token permits.
 type Grant struct {
+	// For adminapi.AccessAgent, Tenant is zero and TenantName is the prefix of the permitted names.
 	Tenant     chain.TenantID
 	TenantName string
 	Access     adminapi.Access
@@ -54,6 +56,14 @@ func (i Identity) CheckAccess(tenantName string, required adminapi.Access) error
 	switch {
 	case i.Admin:
 		return nil
+	case i.IsAgent() && required != adminapi.AccessAgent:
+		return failure.Errorf(failure.Forbidden, "an agent token only creates and feeds tenants that follow a file")
+	case i.IsAgent() && i.IsOfOtherTenant(tenantName):
+		return i.NewOtherTenantError()
+	case i.IsAgent():
+		return nil
+	case required == adminapi.AccessAgent:
+		return failure.Errorf(failure.Forbidden, "this call requires the admin token or an agent token")
 	case !IsValidAccess(required):
 		return failure.Errorf(failure.Forbidden, "this call requires the admin token")
 	case i.IsOfOtherTenant(tenantName) && i.Access != adminapi.AccessOwner:
@@ -64,13 +74,22 @@ func (i Identity) CheckAccess(tenantName string, required adminapi.Access) error
 	return nil
 }
 
+// IsAgent reports whether the caller has an agent token.
+func (i Identity) IsAgent() bool { return i.Access == adminapi.AccessAgent }
+
 // IsOfOtherTenant reports whether the caller has a tenant token that does not carry tenantName.
 func (i Identity) IsOfOtherTenant(tenantName string) bool {
+	if i.IsAgent() {
+		return tenantName != "" && !strings.HasPrefix(tenantName, i.TenantName)
+	}
 	return !i.Admin && tenantName != "" && i.TenantName != tenantName
 }
 
 // NewOtherTenantError refuses a name that is not the token's, whether or not a tenant has it.
 func (i Identity) NewOtherTenantError() error {
+	if i.IsAgent() {
+		return failure.Errorf(failure.Forbidden, "the token is valid only for tenant names that start with %q", i.TenantName)
+	}
 	if i.Access == adminapi.AccessOwner {
 		return failure.Errorf(failure.Forbidden, "the token is valid only for tenant %q and the forks that it made",
 			i.TenantName)

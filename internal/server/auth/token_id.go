@@ -34,5 +34,13 @@ func ValidateTokenID(tenant chain.TenantID, tokenID string) error {
 		len(tokenID) > randomIDLength && tokenID == appendIDChecksum(tenant, tokenID[:randomIDLength]) {
 		return nil
 	}
-	return failure.Errorf(failure.InvalidRequest, "id is not a token id of this tenant, so nothing was revoked")
+	return failure.Errorf(failure.InvalidRequest, "id is not that of %s, so nothing was revoked", DescribeHolder(tenant))
+}
+
+// DescribeHolder names the tokens of tenant in a message. Those of the zero tenant are agent tokens.
+func DescribeHolder(tenant chain.TenantID) string {
+	if tenant == (chain.TenantID{}) {
+		return "an agent token"
+	}
+	return "a token of this tenant"
 }

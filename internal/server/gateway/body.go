@@ -89,7 +89,7 @@ func (g *Gateway) bufferBody(c *Call) error {
 	if c.Request.ContentLength == 0 || c.IsImport() {
 		return nil
 	}
-	if c.Identity.Admin || c.FromPeer {
+	if c.Identity.Admin || c.Identity.IsAgent() || c.FromPeer {
 		return g.readBody(c)
 	}
 	stopWatching := g.watchUpload(c)
@@ -104,6 +104,8 @@ func (g *Gateway) bufferBody(c *Call) error {
 func (g *Gateway) readBody(c *Call) (err error) {
 	if c.Endpoint.isSQL() {
 		return g.bufferSQLBody(c)
+	} else if c.Endpoint.Body == SourceBody {
+		return g.bufferSourceBody(c)
 	}
 	reader := &bodyReader{call: c, limit: smallBodyBytes}
 	if c.Endpoint.Body == ManifestBody {

@@ -95,7 +95,10 @@ func (g *Gateway) AuthenticateCall(c *Call) (err error) {
 	if c.Identity, err = g.Authenticator.Authenticate(c.Token); err != nil {
 		return err
 	}
-	return c.Identity.CheckAccess(c.TenantName, c.Endpoint.Access)
+	if err = c.Identity.CheckAccess(c.TenantName, c.Endpoint.Access); err == nil && c.Identity.IsAgent() {
+		err = g.CheckAgentToken(c.GetContext(), c.Identity.TokenID)
+	}
+	return err
 }
 
 func (g *Gateway) serveUnknownRoute(c *Call) error {

@@ -16,6 +16,8 @@ const (
 	JSONOrDatabaseBody
 	// ManifestBody is optional JSON that may include a manifest.
 	ManifestBody
+	// SourceBody is a binary body of package sourceapi.
+	SourceBody
 	// SQLRequestBody is a Hrana request over HTTP.
 	SQLRequestBody
 	// SQLMessageBody is a message of a WebSocket.

@@ -59,6 +59,8 @@ type Gateway struct {
 	Hijacked *task.Group
 	// Lifetime ends when the Gateway is closed.
 	Lifetime context.Context
+	// CheckAgentToken refuses the id of a revoked agent token. It is set before a route with that access is served.
+	CheckAgentToken func(ctx context.Context, id string) error
 
 	endLifetime     context.CancelFunc
 	mux             *http.ServeMux

@@ -62,8 +62,9 @@ func (g *Gateway) serveLocally(c *Call, tenant Tenant, serve tenantHandler) erro
 	if c.Endpoint.isSQL() {
 		return serve(c, tenant)
 	}
-	// Apart from past SQL, a token's calls are audited unless they only read.
-	if c.Request.Method != http.MethodGet && c.Request.Method != http.MethodHead {
+	// Apart from past SQL, a token's calls are audited unless they only read or continue an agent's session.
+	isSessionCall := c.Identity.IsAgent() && c.Request.Method == http.MethodPost
+	if c.Request.Method != http.MethodGet && c.Request.Method != http.MethodHead && !isSessionCall {
 		if err := g.Limits.CheckAuditRate(c); err != nil {
 			return err
 		}

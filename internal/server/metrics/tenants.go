@@ -12,15 +12,16 @@ var lagThresholds = [...]float64{0.5, 1, 2, 10, 60}
 
 // tenantSummary aggregates the tenants of a node into metric values.
 type tenantSummary struct {
-	tenantCount          float64
-	databaseBytes        float64
-	unprotectedCount     float64
-	lostCount            float64
-	overdueCount         float64
-	pendingSnapshotCount float64
-	maxPendingSeconds    float64
-	maxLagSeconds        float64
-	laggingCounts        [len(lagThresholds)]float64
+	tenantCount                                                    float64
+	databaseBytes                                                  float64
+	unprotectedCount                                               float64
+	lostCount                                                      float64
+	overdueCount                                                   float64
+	pendingSnapshotCount                                           float64
+	maxPendingSeconds                                              float64
+	maxLagSeconds                                                  float64
+	followedCount, silentCount, uncapturedCount, maxSilenceSeconds float64
+	laggingCounts                                                  [len(lagThresholds)]float64
 }
 
 func summarizeTenants(snapshot Snapshot, now time.Time) tenantSummary {
@@ -44,6 +45,16 @@ func (s *tenantSummary) addTenant(status adminapi.TenantStatus, verifyInterval t
 	}
 	if !status.Protected {
 		s.unprotectedCount++
+	}
+	if source := status.Source; source != nil {
+		s.followedCount++
+		s.maxSilenceSeconds = max(s.maxSilenceSeconds, now.Sub(source.LastContactAt).Seconds())
+		if source.State == adminapi.SourceSilent {
+			s.silentCount++
+		}
+	}
+	if len(status.Uncaptured) > 0 {
+		s.uncapturedCount++
 	}
 	if len(status.Lost) > 0 {
 		s.lostCount++

@@ -34,14 +34,13 @@ func (t *Transaction) commitChanges(ctx context.Context, expected *chain.Checksu
 	}
 	records := &t.work.records
 	records.startTransaction(s.options.Log, chain.Position{Txid: base.Txid + 1, PageCount: t.pageCount})
-	records.changes = t.changes
+	records.changes, records.capturedTime = t.changes, t.capturedTime
 	checksum, err := t.encodeChanges(s.lifetime)
 	if fatalErr := s.getFatalError(); fatalErr != nil {
 		err = fatalErr
 	}
 	if err == nil && expected != nil && checksum != *expected {
-		err = fmt.Errorf("the transaction is rolled back: it gives the database checksum %s, expected %s", checksum,
-			expected)
+		err = fmt.Errorf("%w: it gives the database checksum %s, expected %s", ErrUnexpectedChecksum, checksum, expected)
 	}
 	isEmpty := records.patchCount == 0 && t.pageCount == base.PageCount
 	if err != nil || (isEmpty && expected == nil) {

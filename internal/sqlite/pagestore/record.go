@@ -81,9 +81,11 @@ const maxPatchOverhead = 26
 
 // recordWriter splits one transaction's patches into records and appends them to a Log.
 type recordWriter struct {
-	log    Log
-	record chain.Record // the part being filled
-	data   []byte       // memory of record.Patches
+	log Log
+	// capturedTime, if not zero, is the commit time.
+	capturedTime chain.Time
+	record       chain.Record // the part being filled
+	data         []byte       // memory of record.Patches
 
 	// Totals over all parts.
 	checksumDelta chain.Checksum
@@ -123,6 +125,7 @@ func (w *recordWriter) finishTransaction(checksum chain.Checksum) (position chai
 		w.record.Summary = chain.Summary{Changes: w.changes, PageCount: uint32(w.patchCount)}
 	}
 	w.record.Final, w.record.Checksum, w.record.TruncatedHash = true, checksum, w.truncatedHash
+	w.record.Time = w.capturedTime
 	position = w.record.Position
 	position.Time, err = w.appendRecord()
 	return position, err

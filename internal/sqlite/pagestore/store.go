@@ -42,7 +42,7 @@ var (
 // Log is the redo log of a Store.
 type Log interface {
 	// Append copies one part of a transaction and returns the commit time of a
-	// Final part. An error aborts the transaction, which voids its earlier parts.
+	// Final part, which it assigns unless the part has one. An error aborts the transaction, which voids its earlier parts.
 	Append(record chain.Record) (chain.Time, error)
 	// WaitDurable returns once every appended transaction up to txid is durable.
 	WaitDurable(ctx context.Context, txid chain.Txid) error

@@ -45,6 +45,7 @@ type Transaction struct {
 	retainedCount        uint32
 	writeCount           int
 	isDeleting, isReplay bool
+	capturedTime         chain.Time
 	changes              string
 }
 

@@ -27,6 +27,9 @@ var (
 	DormantEntry      = &Kind{"dormant_entry", "dormant/*/*", "", Immutable, CopyEvidence, DeleteAnytime, nil}
 	NodeRecord        = &Kind{"node_index", "nodes/*/index", "", Register, CopyEvidence, DeleteWithCluster, nil}
 	Attempt           = &Kind{"attempt_record", "attempts/*", "BBAT", Immutable, CopyEvidence, DeleteAged, nil}
+	Watermarks        = &Kind{"watermark_record", "source-watermarks/*", "BBWM", Replaceable, CopyEvidence, DeleteAged, nil}
+	SourceCopy        = &Kind{"copy_record", "source-copies/*", "", Replaceable, NotCopied, DeleteAnytime | DeleteAged, nil}
+	AgentTokens       = &Kind{"agent_tokens", "agent-tokens", "BBAG", Register, CopyEvidence, DeleteNever, nil}
 	StopMarker        = &Kind{"stop_marker", "writer-stops/*", "", Replaceable, CopyEvidence, DeleteWithCluster, nil}
 	MoveMarker        = &Kind{"move_marker", "store-moves/*/*", "", Replaceable, NotCopied, DeleteWithCluster, nil}
 	MirrorBranch      = &Kind{"mirror_branch", "mirror-branches/*/*", "BBRG", Immutable, CopyData, DeleteUnreferenced | DeleteWithTenant, nil}
@@ -44,5 +47,5 @@ var Kinds = []*Kind{
 	TimeFallback, TimeWitness, FallbackBound, VersionBound, ManifestWitness, OwnershipMarker, AbandonmentMarker,
 	CollectionMarker, NameBinding, FormerName, NameMarker, NameHolder, ReservedName, ForkEntry,
 	NodeRecord, Attempt, StopMarker, MoveMarker, MirrorBranch, MirrorIndex, MirrorData, ClusterRecord, ClusterAnchor, Probe,
-	RecoveryLeftovers, DormantEntry,
+	RecoveryLeftovers, DormantEntry, Watermarks, SourceCopy, AgentTokens,
 }

@@ -18,6 +18,7 @@ import (
 	"bilberry.dev/bilberry/internal/format/mirrorindex"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/format/segment"
+	"bilberry.dev/bilberry/internal/store/agenttoken"
 	"bilberry.dev/bilberry/internal/store/attempt"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/layout"
@@ -25,6 +26,7 @@ import (
 	"bilberry.dev/bilberry/internal/store/register"
 	"bilberry.dev/bilberry/internal/store/snapshot"
 	"bilberry.dev/bilberry/internal/store/timerecord"
+	"bilberry.dev/bilberry/internal/store/watermark"
 )
 
 // Report describes one valid object. It never contains page content.
@@ -72,6 +74,8 @@ var decoders = map[string]decodeFunc{
 	"BBMI": decodeWith(mirrorindex.Decode),
 	"BBRL": decodeWith(catalog.DecodeLeftovers),
 	"BBAT": decodeWith(attempt.DecodeRecord),
+	"BBWM": decodeWith(watermark.Decode),
+	"BBAG": decodeWith(agenttoken.Decode),
 	"":     decodeWith(decodeJSON),
 }
 

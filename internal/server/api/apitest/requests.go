@@ -69,7 +69,7 @@ func BuildSampleRequest(route gateway.Endpoint, tenant, operationID string) (tar
 	}
 	queries := map[string]string{"read_diff": "?from_txid=0"}
 	return strings.NewReplacer("{name}", tenant, "{mark}", "sample", "{node}", "node-1", "{id}", operationID).Replace(route.Pattern) + queries[route.Name],
-		bodies[route.Name]
+		bodies[route.Name] + sourceSampleBodies[route.Name]
 }
 
 func RequireCode(t testing.TB, expected failure.Code, err error) {
