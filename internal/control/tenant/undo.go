@@ -101,7 +101,10 @@ func (t *Tenant) getUndoTimeout(states ...chain.PageSource) time.Duration {
 func (t *Tenant) runUndo(ctx context.Context, write func(context.Context, undo.Options) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	// A tenant that refuses writes, such as a followed one, does so before anything is read.
+	// A tenant that refuses writes does so before anything is read.
+	if err := t.checkWritable(); err != nil {
+		return err
+	}
 	if err := (commitGate{t}).AdmitWrite(ctx, false); err != nil {
 		return err
 	}

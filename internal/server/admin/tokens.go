@@ -96,7 +96,7 @@ func (h *Handler) identifyRevokedToken(request adminapi.RevokeRequest, tenant ch
 	case adminapi.RevokeRequest{Token: request.Token}:
 		identity, err := h.gateway.Authenticator.ParseToken(request.Token)
 		if err != nil || identity.Tenant != tenant {
-			return auth.Identity{}, failure.Errorf(failure.InvalidRequest, `field "token" is not %s`, auth.DescribeHolder(tenant))
+			return auth.Identity{}, failure.Errorf(failure.InvalidRequest, `field "token" is not a token of %s`, auth.DescribeHolder(tenant))
 		}
 		return identity, nil
 	}

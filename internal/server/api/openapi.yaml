@@ -898,12 +898,12 @@ components:
       type: object
       required: [access]
       properties:
-        access: &access {type: string, enum: [read_only, read_write, owner]}
+        access: {type: string, enum: [read_only, read_write, owner]}
         expires_at: *time
         expires_in: {type: string, example: 720h}
     Token:
       type: object
-      properties: {token: *string, id: *string, access: *access, expires_at: *optional_time}
+      properties: {token: *string, id: *string, access: {type: string, enum: [read_only, read_write, owner, agent]}, expires_at: *optional_time}
     RevokeRequest:
       type: object
       description: Exactly one field.

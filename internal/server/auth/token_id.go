@@ -34,13 +34,13 @@ func ValidateTokenID(tenant chain.TenantID, tokenID string) error {
 		len(tokenID) > randomIDLength && tokenID == appendIDChecksum(tenant, tokenID[:randomIDLength]) {
 		return nil
 	}
-	return failure.Errorf(failure.InvalidRequest, "id is not that of %s, so nothing was revoked", DescribeHolder(tenant))
+	return failure.Errorf(failure.InvalidRequest, "id is not a token id of %s, so nothing was revoked", DescribeHolder(tenant))
 }
 
-// DescribeHolder names the tokens of tenant in a message. Those of the zero tenant are agent tokens.
+// DescribeHolder names tenant in a message about its tokens. Those of the zero tenant are agent tokens.
 func DescribeHolder(tenant chain.TenantID) string {
 	if tenant == (chain.TenantID{}) {
-		return "an agent token"
+		return "an agent"
 	}
-	return "a token of this tenant"
+	return "this tenant"
 }
