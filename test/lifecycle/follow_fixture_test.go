@@ -212,9 +212,12 @@ func (a *scriptedAgent) requireTime(instant chain.Time, expected chain.Txid) {
 	require.Equal(a.t, expected, txid)
 }
 
-func (a *scriptedAgent) requireRefusedTime(instant chain.Time, expected failure.Code) *failure.Error {
+// requireRefusedTime also compares the txids on both sides of a period, if it gets them.
+func (a *scriptedAgent) requireRefusedTime(instant chain.Time, expected failure.Code, expectedTxids ...chain.Txid) {
 	a.t.Helper()
 	_, err := a.resolveTime(instant)
 	a.requireCode(expected, err)
-	return failure.From(err)
+	if refusal := failure.From(err); len(expectedTxids) > 0 {
+		require.Equal(a.t, expectedTxids, []chain.Txid{*refusal.FromTxid, *refusal.ToTxid})
+	}
 }

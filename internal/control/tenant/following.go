@@ -119,7 +119,7 @@ func (t followedTenant) UpdateManifest(ctx context.Context, change func(*manifes
 }
 
 func (t followedTenant) Confirm(ctx context.Context, txid chain.Txid, isCommitted bool) error {
-	return commitGate{t.Tenant}.Confirm(ctx, txid, isCommitted)
+	return commitGate(t).Confirm(ctx, txid, isCommitted)
 }
 
 func (t followedTenant) ReadPages(ctx context.Context, use func(chain.PageSource) error) error {
@@ -139,7 +139,7 @@ func (t followedTenant) WritePages(ctx context.Context, sizeBytes int64, use fun
 	if err := t.checkReplicas(ctx); err != nil {
 		return err
 	}
-	if err := (commitGate{t.Tenant}).admitToLog(ctx, false); err != nil {
+	if err := commitGate(t).admitToLog(ctx, false); err != nil {
 		return err
 	}
 	if sizeBytes > pagestore.MaxOverlayBytes {

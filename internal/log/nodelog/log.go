@@ -152,11 +152,12 @@ func (l *Log) ReleaseReplicas(offset uint64) {
 
 func (l *Log) appendLocked(entry *Entry) (offset, end uint64, err error) {
 	l.buffer = AppendEntry(l.buffer[:0], entry)
-	if entry.IsCaptured {
+	switch {
+	case entry.IsCaptured:
 		offset, end, err = l.AppendCommit(l.buffer, l.clock.Now()) // The replicas check this node's clock by that time.
-	} else if entry.Record.Final {
+	case entry.Record.Final:
 		offset, end, err = l.AppendCommit(l.buffer, entry.Record.Time)
-	} else {
+	default:
 		offset, end, err = l.Append(l.buffer)
 	}
 	if err == nil && (entry.Record.Final || entry.Kind == KindTimeError) {
