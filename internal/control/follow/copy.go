@@ -287,7 +287,7 @@ func (c *Copy) CommitBatch(ctx context.Context, batch sourceapi.Batch) (sourceap
 	if c.end(); err != nil {
 		return sourceapi.State{}, err
 	}
-	options.Tasks.Go(func(ctx context.Context) { _ = copyrecord.Delete(ctx, options.Store, c.name) }) // Otherwise it ages.
+	options.Tasks.Go(func(ctx context.Context) { _ = copyrecord.ForgetNode(ctx, options.Store, c.name) }) // Otherwise it ages.
 	feed.recordContact()
 	return feed.confirmState(ctx, 1, true)
 }

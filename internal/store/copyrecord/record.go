@@ -34,7 +34,7 @@ func WriteNode(ctx context.Context, store objectstore.Store, name, node string) 
 	return err
 }
 
-// Delete removes the record of tenant name.
-func Delete(ctx context.Context, store objectstore.Store, name string) error {
+// ForgetNode removes the record of tenant name.
+func ForgetNode(ctx context.Context, store objectstore.Store, name string) error {
 	return deletion.DeleteDisposable(ctx, store, layout.SourceCopy.FormatKey(name))
 }
