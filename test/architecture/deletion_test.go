@@ -28,6 +28,7 @@ var ownFileCalls = map[string][]string{
 	"datadir/reserve_file.go":   {"files.RemoveAll"},
 	"faults/sync_probe.go":      {"vfs.WriteFile"},
 	"faults/unstable_starts.go": {"vfs.WriteFile", "s.files.RemoveAll"},
+	"follow/copy.go":            {"c.service.options.FS.Remove"}, // The pages of an initial copy, which its source still has.
 }
 
 func TestOnlyPackageLocalcopyDeletesATenantsFiles(t *testing.T) {
