@@ -110,7 +110,8 @@ func (f *benchFlags) registerScenarioFlags(flags *pflag.FlagSet, scenarioName st
 		registerSize("max-size", "the largest tenant")
 		flags.Float64Var(&o.ForkRate, "fork-rate", o.ForkRate, "forks per second, over all shards")
 		flags.Float64Var(&o.CreateRate, "create-rate", o.CreateRate, "created tenants per second, over all shards")
-		flags.StringVar(&o.Phase, "phase", o.Phase, "prepare creates the tenants, run applies the load, and all does both")
+		flags.StringVar(&o.Phase, "phase", o.Phase, "prepare creates the tenants, assign writes --owners, run applies the load; all is prepare and run")
+		flags.StringVar(&o.OwnersPath, "owners", "", "`FILE` of the tenants' owners, with which all shards divide the tenants alike")
 		flags.Func("shard", "act as load generator `I/N`, with I from 1 to N", f.parseShard)
 		flags.TimeVar(&o.StartAt, "start-at", time.Time{}, []string{time.RFC3339}, "RFC 3339 time at which every shard starts its warm-up")
 	}

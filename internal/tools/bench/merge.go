@@ -26,6 +26,7 @@ func MergeReports(reports []*Report) (*Report, error) {
 			sum.Merge(part.Summary)
 			sum.Generators = append(sum.Generators, part.Generators...)
 			sum.Operations = append(sum.Operations, part.Operations...)
+			merged.Results[0].Transfers = append(merged.Results[0].Transfers, report.Results[0].Transfers...)
 			sum.ExactRestoreCount += part.ExactRestoreCount
 			merged.VoidReason = cmp.Or(merged.VoidReason, report.VoidReason)
 		}

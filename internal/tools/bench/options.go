@@ -17,6 +17,7 @@ import (
 const (
 	PhaseAll     = "all"
 	PhasePrepare = "prepare"
+	PhaseAssign  = "assign"
 	PhaseRun     = "run"
 )
 
@@ -96,6 +97,8 @@ type Options struct {
 
 	Shard Shard
 	Phase string
+	// OwnersPath is the file of the tenants' owners, which PhaseAssign writes and PhaseRun reads.
+	OwnersPath string
 	// StartAt is when the warm-up begins. Zero is at once.
 	StartAt time.Time
 }
@@ -128,10 +131,12 @@ func (o Options) validateSharding() error {
 	switch {
 	case o.Shard.Number < 1 || o.Shard.Number > o.Shard.Count:
 		return fmt.Errorf("--shard is %d/%d, expected I/N with I from 1 to N", o.Shard.Number, o.Shard.Count)
-	case o.Phase != PhaseAll && o.Phase != PhasePrepare && o.Phase != PhaseRun:
-		return fmt.Errorf("--phase is %q, expected all, prepare or run", o.Phase)
+	case !slices.Contains([]string{PhaseAll, PhasePrepare, PhaseAssign, PhaseRun}, o.Phase):
+		return fmt.Errorf("--phase is %q, expected all, prepare, assign or run", o.Phase)
 	case o.Phase != PhaseAll && (o.Cluster == nil || o.Seed == 0):
 		return errors.New("--phase needs --cluster and --seed")
+	case o.Phase == PhaseAssign && o.OwnersPath == "":
+		return errors.New("--phase assign needs --owners")
 	case o.Shard.Count > 1 && (o.Phase == PhaseAll || o.Phase == PhaseRun && o.StartAt.IsZero()):
 		return errors.New("--shard needs --phase prepare, or --phase run with --start-at")
 	}

@@ -23,10 +23,11 @@ type Report struct {
 
 // Result holds the figures of one system in one variant of a scenario.
 type Result struct {
-	System  string      `json:"system"`
-	Variant string      `json:"variant"`
-	Metrics Metrics     `json:"metrics"`
-	Load    *LoadReport `json:"load,omitempty"`
+	System    string      `json:"system"`
+	Variant   string      `json:"variant"`
+	Metrics   Metrics     `json:"metrics"`
+	Load      *LoadReport `json:"load,omitempty"`
+	Transfers []Transfer  `json:"transfers,omitempty"`
 }
 
 // Metric is one figure. Its name ends with its unit.
@@ -120,6 +121,7 @@ func (r *Result) setLoadMetrics(duration time.Duration) {
 		}
 	}
 	metrics.addOperations(r.Load.Operations)
+	metrics.addTransfers(r.Transfers)
 	var usedCores, maxUtilization float64
 	for _, generator := range r.Load.Generators {
 		usedCores += generator.UsedCores

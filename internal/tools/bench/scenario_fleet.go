@@ -2,7 +2,6 @@ package bench
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -37,8 +36,16 @@ func (t *trial) runFleet(ctx context.Context) error {
 		}
 	}
 	slog.Info("fleet", "tenants", len(fleet), "total_gb", float64(totalBytes)/1e9)
-	if t.Phase != PhaseRun {
-		if err := t.createTenants(ctx, assigned); err != nil || t.Phase == PhasePrepare {
+	t.recordsTransfers = true
+	switch t.Phase {
+	case PhaseAssign:
+		return t.writeOwners(ctx, fleet)
+	case PhasePrepare:
+		err := t.createTenants(ctx, assigned)
+		t.result.Metrics.addTransfers(t.result.Transfers)
+		return err
+	case PhaseAll:
+		if err := t.createTenants(ctx, assigned); err != nil {
 			return err
 		}
 	}
@@ -53,35 +60,6 @@ func (t *trial) runFleet(ctx context.Context) error {
 	}
 	_, err = t.applyLoad(ctx, tenants, actions...)
 	return err
-}
-
-// findShardTenants returns the tenants on this shard's nodes. Sharding by
-// owner means that one generator, and not all, polls a node's positions.
-func (t *trial) findShardTenants(ctx context.Context, fleet []workload.Tenant) (tenants []workload.Tenant, err error) {
-	isOwned := map[string]bool{}
-	for index, node := range t.service.Nodes {
-		if !t.Shard.includesIndex(index) {
-			continue
-		}
-		positions, err := node.GetPositions(ctx)
-		if err != nil {
-			slog.Warn("skipping a node", "node", node.ID, "error", err) // A missing tenant voids the merged report.
-		}
-		for _, position := range positions {
-			isOwned[position.Name] = true
-			t.service.SetOwner(position.Name, node.ID)
-		}
-	}
-	for _, tenant := range fleet {
-		if isOwned[tenant.Name] {
-			tenant.Seed += uint64(time.Now().Unix()) // A repeated run must not rewrite the values of an earlier one.
-			tenants = append(tenants, tenant)
-		}
-	}
-	if t.Shard.Count == 1 && len(tenants) != len(fleet) {
-		return nil, fmt.Errorf("the nodes list %d tenants of seed %d, expected %d", len(tenants), t.Seed, len(fleet))
-	}
-	return tenants, nil
 }
 
 // addNewTenants forks and creates tenants in an open loop, and gives each a short period of load.

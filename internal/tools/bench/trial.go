@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -53,6 +54,9 @@ type trial struct {
 	// result is the last of results.
 	result  *Result
 	results []*Result
+
+	recordsTransfers bool
+	transferMutex    sync.Mutex
 }
 
 func (t *trial) getSystemName() string {
@@ -131,7 +135,7 @@ func (t *trial) createTenant(ctx context.Context, tenant workload.Tenant) error 
 	if err := workload.BuildFile(ctx, tenant, path); err != nil {
 		return err
 	}
-	err := t.system.AddTenant(ctx, tenant.Name, path)
+	err := t.timeTransfer("import", path, func() error { return t.system.AddTenant(ctx, tenant.Name, path) })
 	// An interrupted prepare phase can be repeated.
 	if err != nil && (t.Phase != PhasePrepare || failure.CodeOf(err) != failure.TenantExists) {
 		return fmt.Errorf("create %s: %w", tenant.Name, err)

@@ -87,11 +87,14 @@ func (t *trial) runCheck(ctx context.Context, check restoreCheck) (usage process
 	}
 	defer os.RemoveAll(directory)
 	path := filepath.Join(directory, "restored.db")
-	if check.txid == latestTxid {
-		usage, err = t.system.RestoreLatest(ctx, check.tenant, path)
-	} else {
-		usage, err = t.service.RestoreTxid(ctx, check.tenant, check.txid, path)
-	}
+	err = t.timeTransfer("restore", path, func() (err error) {
+		if check.txid == latestTxid {
+			usage, err = t.system.RestoreLatest(ctx, check.tenant, path)
+		} else {
+			usage, err = t.service.RestoreTxid(ctx, check.tenant, check.txid, path)
+		}
+		return err
+	})
 	if err == nil {
 		err = check.compareFile(path)
 	}

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/failure"
@@ -40,8 +41,9 @@ type connectionPool struct {
 	idle    []*connection
 	// activeCount is the number of requests in progress.
 	activeCount int
-	// exchanging holds each *connection that waits for a response.
-	exchanging sync.Map
+	// exchanging maps each *connection that waits for a response to the time of its request.
+	exchanging     sync.Map
+	lastDialFailed atomic.Bool
 }
 
 // sendRequest writes the serialized request and reads the response body into body. It never repeats a request.
@@ -51,7 +53,7 @@ func (p *connectionPool) sendRequest(ctx context.Context, request []byte, body *
 		p.releaseConnection(nil)
 		return failure.Errorf(measure.CodeNotSent, "connect to %s: %w", p.address.Host, err)
 	}
-	p.exchanging.Store(current, nil)
+	p.exchanging.Store(current, time.Now())
 	isReusable, err := current.exchangeMessages(request, body)
 	p.exchanging.Delete(current)
 	if !isReusable {
@@ -108,7 +110,7 @@ func (p *connectionPool) acquireConnection(ctx context.Context) (*connection, er
 		dial = (&tls.Dialer{NetDialer: dialer}).DialContext
 	}
 	socket, err := dial(ctx, "tcp", net.JoinHostPort(p.address.Hostname(), cmp.Or(p.address.Port(), p.address.Scheme)))
-	if err != nil {
+	if p.lastDialFailed.Store(err != nil); err != nil {
 		return nil, err
 	}
 	return &connection{Conn: socket, reader: bufio.NewReader(socket)}, nil
@@ -139,4 +141,14 @@ func (p *connectionPool) abortRequests() {
 	for current := range p.exchanging.Range {
 		_ = current.(*connection).SetDeadline(time.Now()) // It fails only if the connection is closed.
 	}
+}
+
+// isSuspect reports whether the last dial failed, or a request has waited for stallDuration.
+func (p *connectionPool) isSuspect() bool {
+	for _, start := range p.exchanging.Range {
+		if time.Since(start.(time.Time)) >= stallDuration {
+			return true
+		}
+	}
+	return p.lastDialFailed.Load()
 }

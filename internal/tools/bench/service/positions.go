@@ -2,6 +2,8 @@ package service
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -12,6 +14,9 @@ import (
 const (
 	pollTimeout    = 3 * time.Second
 	lookupInterval = 250 * time.Millisecond
+	// otherShardPollCount bounds the polls of other shards' nodes in one round. After a failover
+	// a shard's tenants are on most nodes. Their lag is then overstated by the time between two turns.
+	otherShardPollCount = 8
 )
 
 // positionWatcher polls the owners of the active tenants. A slow node does not delay the others.
@@ -26,19 +31,31 @@ type positionWatcher struct {
 func (s *Service) WatchPositions(ctx context.Context, run *load.Run) {
 	watcher := &positionWatcher{service: s}
 	defer watcher.tasks.Wait()
+	if s.Entry != EntryOwner {
+		watcher.tasks.Go(func() { s.checkEntryNodes(ctx) })
+	}
+	polledAt := map[*Node]time.Time{}
 	for contextutil.Sleep(ctx, max(s.PollInterval, load.PollInterval)) {
 		activeTenants := map[*Node][]*load.Tenant{}
 		for _, tenant := range run.ListTenants() {
 			if tenant.IsActive() {
 				owner := s.FindOwner(tenant.Name)
 				activeTenants[owner] = append(activeTenants[owner], tenant)
-				if owner.lastPollFailed.Load() {
+				if owner.isUnreachable() {
 					watcher.startUnlessRunning(tenant, func() { watcher.lookUpOwner(ctx, tenant) })
 				}
 			}
 		}
-		for owner, tenants := range activeTenants {
-			watcher.startUnlessRunning(owner, func() { watcher.pollNode(ctx, owner, tenants) })
+		owners := slices.SortedFunc(maps.Keys(activeTenants), func(a, b *Node) int { return polledAt[a].Compare(polledAt[b]) })
+		remainingCount := otherShardPollCount
+		for _, owner := range owners {
+			if owner.IsInOtherShard {
+				if remainingCount--; remainingCount < 0 {
+					continue
+				}
+			}
+			polledAt[owner] = time.Now()
+			watcher.startUnlessRunning(owner, func() { watcher.pollNode(ctx, owner, activeTenants[owner]) })
 		}
 	}
 }

@@ -19,7 +19,10 @@ import (
 	"bilberry.dev/bilberry/internal/tools/emulator"
 )
 
-const maxFallbackCount = 3
+const (
+	maxFallbackCount = 3
+	maxRedrawCount   = 8
+)
 
 // Node is a client of one node.
 type Node struct {
@@ -28,6 +31,10 @@ type Node struct {
 	pool connectionPool
 	// lastPollFailed makes the watcher look for new owners without waiting for the next poll.
 	lastPollFailed atomic.Bool
+	// IsInOtherShard is set if another load generator polls the node at the full rate.
+	IsInOtherShard bool
+
+	lastCheckFailed, isBeingChecked atomic.Bool
 }
 
 // Service is a cluster under test. It is safe for concurrent use.
@@ -120,11 +127,15 @@ func (s *Service) ReadStoreStats(ctx context.Context) (emulator.Stats, error) {
 	return s.store.ReadStats(ctx)
 }
 
-// ChooseNode returns a random node. Like a load balancer, it avoids those whose last poll failed.
+// ChooseNode returns a random node. Like a load balancer, it avoids those whose last poll or health check failed.
 func (s *Service) ChooseNode() *Node {
 	first := rand.IntN(len(s.Nodes))
+	// Without new draws, the successor of several unreachable nodes would get the requests of all of them.
+	for count := 0; count < maxRedrawCount && s.Nodes[first].isUnreachable(); count++ {
+		first = rand.IntN(len(s.Nodes))
+	}
 	for offset := range s.Nodes {
-		if node := s.Nodes[(first+offset)%len(s.Nodes)]; !node.lastPollFailed.Load() {
+		if node := s.Nodes[(first+offset)%len(s.Nodes)]; !node.isUnreachable() {
 			return node
 		}
 	}
