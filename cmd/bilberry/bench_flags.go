@@ -96,6 +96,8 @@ func (f *benchFlags) registerScenarioFlags(flags *pflag.FlagSet, scenarioName st
 		registerSize("size", "the busy tenant")
 		flags.BoolVar(&o.IsLossSilent, "silent", false, "freeze the owner instead of killing it")
 		flags.Lookup("cluster").Usage += "; fail its first node yourself, after the warm-up"
+	case "dense-loss", "zone-loss":
+		flags.IntVar(&o.ActivePercent, "active-percent", o.ActivePercent, "share of the tenants that commit during the loss")
 	case "outage":
 		flags.DurationVar(&o.OutageDuration, "outage", o.OutageDuration, "length of the outage, which is added to --duration")
 	case "cpu-starvation":

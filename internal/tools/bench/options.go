@@ -63,6 +63,8 @@ type Parameters struct {
 	// ClientCount clients create tenants. SourceCount tenants are forked in a burst; zero gives each fork its own.
 	ClientCount int `json:"client_count,omitempty"`
 	SourceCount int `json:"source_count,omitempty"`
+	// ActivePercent of the tenants commit during a silent loss.
+	ActivePercent int `json:"active_percent,omitempty"`
 }
 
 // Options configures a run. Start from Scenario.GetDefaults.
@@ -118,6 +120,8 @@ func (o Options) validate() error {
 		return fmt.Errorf("--operations is %q, expected some of %q", o.Operations, PointOperations)
 	case o.ClientCount < 0 || o.SourceCount < 0:
 		return errors.New("--clients and --sources must not be negative")
+	case o.ActivePercent < 0 || o.ActivePercent > 100:
+		return fmt.Errorf("--active-percent is %d, expected 0 to 100", o.ActivePercent)
 	case o.CoreCount < 0:
 		return fmt.Errorf("--cores is %d, expected at least 0", o.CoreCount)
 	case o.Cluster != nil && (len(o.Settings) > 0 || o.CoreCount > 0):

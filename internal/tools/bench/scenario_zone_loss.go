@@ -18,6 +18,7 @@ import (
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/tools/bench/load"
 	"bilberry.dev/bilberry/internal/tools/bench/measure"
+	"bilberry.dev/bilberry/internal/tools/bench/process"
 	"bilberry.dev/bilberry/internal/tools/bench/service"
 	"bilberry.dev/bilberry/internal/tools/devcluster"
 	"bilberry.dev/bilberry/internal/tools/workload"
@@ -25,7 +26,7 @@ import (
 
 const (
 	zoneCount = 3
-	// One of activeTenantInterval tenants commits during the loss, at minObservedRate.
+	// By default one of activeTenantInterval tenants commits during the loss, at minObservedRate.
 	activeTenantInterval = 20
 	activeTenantBytes    = 2e6
 	// idleSetupConcurrency is high because a creation mostly waits for the store.
@@ -58,7 +59,7 @@ func (t *trial) runSilentLoss(ctx context.Context, isLost func(nodeIndex int) bo
 	var idleNames []string
 	for index := range t.TenantCount {
 		tenant := t.getPopulation().BuildTenant(index, workload.ClassSteady, activeTenantBytes, minObservedRate, workload.Burst{})
-		if index%activeTenantInterval == 0 {
+		if index*t.ActivePercent%100 < t.ActivePercent {
 			active = append(active, tenant)
 		} else {
 			idleNames = append(idleNames, tenant.Name)
@@ -116,6 +117,7 @@ type silentLoss struct {
 func (l *silentLoss) failNodes(ctx context.Context, run *load.Run) error {
 	run.SleepUntil(ctx, lossDelay)
 	lostTenantCount := l.TenantCount - l.countSurvivingTenants(ctx)
+	cpuBefore := l.readSurvivorCPUSeconds()
 	traffic, err := l.measureTraffic(ctx, func() (err error) {
 		l.lossTime = run.GetElapsed()
 		for _, node := range l.lostNodes {
@@ -128,6 +130,7 @@ func (l *silentLoss) failNodes(ctx context.Context, run *load.Run) error {
 		return err
 	}
 	metrics := &l.result.Metrics
+	metrics.add("survivor_cpu_s", l.readSurvivorCPUSeconds()-cpuBefore)
 	metrics.add("lost_tenant_count", float64(lostTenantCount))
 	metrics.add("reads_per_lost_tenant", traffic.countRequests(objectstore.MethodGet)/float64(lostTenantCount))
 	metrics.add("writes_per_lost_tenant", traffic.countRequests(objectstore.MethodPut)/float64(lostTenantCount))
@@ -141,6 +144,16 @@ func (l *silentLoss) failNodes(ctx context.Context, run *load.Run) error {
 		}
 	}
 	return err
+}
+
+func (l *silentLoss) readSurvivorCPUSeconds() (total float64) {
+	for _, node := range l.service.Cluster.Nodes {
+		if l.lostNodes[node.ID] == nil {
+			seconds, _ := process.ReadCPUSeconds(node.PID()) // The exit of a node is logged.
+			total += seconds
+		}
+	}
+	return total
 }
 
 func (l *silentLoss) getResumeTime() time.Duration { return l.Duration * 3 / 4 }
