@@ -2,6 +2,7 @@ package lifecycle_test
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"strings"
 	"sync/atomic"
@@ -14,6 +15,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/sourceapi"
+	"bilberry.dev/bilberry/internal/server/client"
 	"bilberry.dev/bilberry/internal/store/layout"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 )
@@ -33,9 +35,17 @@ func TestFollowedTenantIsReadOnlyAndItsForkIsNot(t *testing.T) {
 		a.deliverSpool()
 		a.requireSuccess(a.admin.ExecuteSQL(a.ctx, name, "SELECT note FROM items"))
 		require.ErrorContains(t, getCallError(a.admin.ExecuteSQL(a.ctx, name, "DELETE FROM items")), "follows the file server17:/srv/shop.db")
-		err := getCallError(a.admin.RestoreTenant(a.ctx, name, chain.AtTxid(1)))
-		a.requireCode(failure.Conflict, err)
-		require.ErrorContains(t, err, "follows the file")
+		for call, body := range map[string]string{"restore": `{"txid":1}`, "revert": `{"txid":1}`, "restore-table": `{"table":"items","txid":1}`} {
+			err := getCallError(client.Call[any](a.ctx, a.admin, "POST", "/v1/tenants/shop/"+call, json.RawMessage(body)))
+			a.requireCode(failure.Conflict, err)
+			require.ErrorContains(t, err, "follows the file")
+		}
+		a.requireSuccess(client.Call[any](a.ctx, a.admin, "POST", "/v1/tenants/shop/marks", json.RawMessage(`{"name":"first","txid":1}`)))
+		a.requireSuccess(client.Call[any](a.ctx, a.admin, "GET", "/v1/tenants/shop/diff?from_mark=first", nil))
+		log, err := client.Call[struct{ Commits []struct{ Txid chain.Txid } }](a.ctx, a.admin, "GET", "/v1/tenants/shop/commits?schema_changed=true&from_txid=1", nil)
+		require.NoError(t, err)
+		require.Len(t, log.Commits, 1)
+		require.Equal(t, chain.Txid(2), log.Commits[0].Txid)
 
 		var content bytes.Buffer
 		a.requireSuccess(a.admin.DownloadPoint(a.ctx, name, chain.Point{}, &content))
@@ -45,6 +55,43 @@ func TestFollowedTenantIsReadOnlyAndItsForkIsNot(t *testing.T) {
 		require.Nil(t, fork.Source)
 		a.requireSuccess(a.admin.ExecuteSQL(a.ctx, "copy", "INSERT INTO items VALUES (1)"))
 	})
+}
+
+// editSchema changes the text of a definition in the file, as a library with other features could have written it.
+func (a *scriptedAgent) editSchema(oldText, newText string) {
+	require.Equal(a.t, 1, bytes.Count(a.image[:followedPageSize], []byte(oldText)))
+	a.image = bytes.Replace(a.image, []byte(oldText), []byte(newText), 1)
+	transaction := describeImage(a.image, chain.Now()-1)
+	transaction.IsStaged = true
+	a.stageDifferences(a.image)
+	a.sendBatch(transaction)
+}
+
+func TestCapturedStateThatAnImportWouldNotAcceptNeverBecomesWritable(t *testing.T) {
+	for cause, edit := range map[string][3]string{
+		"custom":    {"CREATE TABLE names (name COLLATE nocase)", "nocase", "custom"},
+		"disagrees": {"CREATE INDEX folded ON items (lower(payload))", "lower", "upper"},
+	} {
+		t.Run(cause, func(t *testing.T) {
+			runWithAgent(t, func(a *scriptedAgent) {
+				a.capture("INSERT INTO items VALUES ('Text')")
+				a.capture(edit[0])
+				a.deliverSpool()
+				a.editSchema(edit[1], edit[2])
+				a.requireSuccess(a.admin.ForkTenant(a.ctx, name, "intact", chain.AtTxid(2)))
+				for _, err := range []error{
+					getCallError(a.admin.ForkTenant(a.ctx, name, "copy", chain.Point{})),
+					getCallError(a.admin.ResetFork(a.ctx, "intact", chain.Point{})),
+					getCallError(a.admin.CutOverTenant(a.ctx, name, adminapi.CutoverRequest{})),
+				} {
+					a.requireCode(failure.InvalidRequest, err)
+					require.ErrorContains(t, err, cause)
+				}
+				require.Zero(t, a.sendReport(sourceapi.FileReport{}).Cutover)
+				a.requireSuccess(a.admin.DownloadPoint(a.ctx, name, chain.Point{}, new(bytes.Buffer)))
+			})
+		})
+	}
 }
 
 func TestRepeatedBatchIsCommittedOnceAndAWrongOneNever(t *testing.T) {
@@ -183,6 +230,12 @@ func TestAgentTokenOnlyCreatesAndFeedsItsTenants(t *testing.T) {
 		a.deliverSpool()
 		a.closeTime()
 
+		for _, err := range []error{
+			getCallError(a.caller.ExecuteSQL(f.ctx, name, "SELECT 1")), getCallError(a.caller.GetStatus(f.ctx, name)),
+			getCallError(a.caller.DeleteTenant(f.ctx, name)), getCallError(a.caller.CutOverTenant(f.ctx, name, adminapi.CutoverRequest{})),
+		} {
+			f.requireCode(failure.Forbidden, err)
+		}
 		f.requireSuccess(f.admin.CreateTenant(f.ctx, "shed", adminapi.CreateRequest{}))
 		f.requireCode(failure.TenantExists, getCallError(a.caller.RegisterSource(f.ctx, "shed", a.registration)))
 		f.requireSuccess(f.admin.DeleteTenant(f.ctx, "shed"))

@@ -194,6 +194,7 @@ func TestTimeOfALostCapturedCommitIsRefused(t *testing.T) {
 		sleepAround()
 		a.requireTime(a.closeTime(), a.state.Position.Txid)
 		a.requireRefusedTime(afterGap, failure.NotCaptured)
+		a.requireTime(watermark, 1)
 		a.requireRefusedTime(lost, failure.ObjectMissing)
 	})
 }

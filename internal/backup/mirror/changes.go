@@ -146,13 +146,22 @@ func (s *streamSync) copyRestrictions(ctx context.Context) error {
 // restrictStored gives the mirrored manifest the revocations and the deletion of the source's, and copies no data.
 func (s *tenantSync) restrictStored(ctx context.Context) (err error) {
 	for range maxAttemptCount {
-		if err = s.readStored(ctx); err != nil || !s.stored.hasState() {
+		if err = s.readStored(ctx); err != nil {
 			return err
 		}
 		if hasSource, err := s.readOriginal(ctx); err != nil || !hasSource {
 			return err
 		}
-		if err = s.prepareStoredManifest(ctx); !errors.Is(err, register.ErrConflict) {
+		switch {
+		case !s.stored.hasState() && !s.original.Manifest.HasLaterSourceThan(&manifest.Manifest{}):
+			return nil
+		case !s.stored.hasState() && s.stored.Manifest != nil:
+			// A running first copy may have read a manifest without an uncaptured period. This fails its swap.
+			err = s.swapManifest(ctx, s.stored.Manifest)
+		default:
+			err = s.prepareStoredManifest(ctx)
+		}
+		if !errors.Is(err, register.ErrConflict) {
 			break
 		}
 	}

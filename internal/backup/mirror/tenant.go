@@ -211,7 +211,7 @@ func (s *tenantSync) prepareStoredManifest(ctx context.Context) error {
 		return nil
 	}
 	next := s.stored.Clone()
-	if original.HasSourcePeriodsBeyond(next) {
+	if original.HasLaterSourceThan(next) {
 		next.Source = original.Source
 	}
 	if next.Tokens = original.Tokens; original.IsDeleted() && !s.stored.IsDeleted() {

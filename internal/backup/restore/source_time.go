@@ -55,7 +55,7 @@ func (v *view) readManifestAfterTail(ctx context.Context) (*manifest.Manifest, e
 	if err != nil {
 		return nil, fmt.Errorf("read the uncaptured periods: %w", err)
 	}
-	if stored.Manifest.Source == nil || v.manifest.HasSourcePeriodsBeyond(stored.Manifest) {
+	if stored.Manifest.Source == nil || v.manifest.HasLaterSourceThan(stored.Manifest) {
 		return v.manifest, nil
 	}
 	return stored.Manifest, nil

@@ -293,7 +293,8 @@ func (f *Feed) finishCutover(ctx context.Context, report sourceapi.CutoverReport
 	defer f.updateAttempt(id, func(*attempt) {})
 	return f.tenant.UpdateManifest(ctx, func(next *manifest.Manifest) error {
 		if source := next.Source; source.Cutover.ID == id && !source.IsCutOver {
-			source.IsCutOver, source.Cutover.Checksum, source.Watermark = true, head.Checksum, source.NewWatermark(head, clock.Now())
+			source.IsCutOver, source.Cutover.Checksum = true, head.Checksum
+			next.AddWatermark(source.NewWatermark(head, clock.Now()))
 		}
 		return nil
 	})

@@ -136,7 +136,7 @@ func (f *Feed) replaceAgent(ctx context.Context, registration sourceapi.Registra
 		}
 		source.Agent, source.Host, source.Path = registration.Agent, registration.Host, registration.Path
 		source.Epoch, source.RegisteredAt = max(epoch, source.Epoch+1), f.service.options.Clock.Now()
-		source.Watermark = source.Watermark.SelectLater(f.getAcceptedWatermark())
+		next.AddWatermark(f.getAcceptedWatermark())
 		return nil
 	})
 }

@@ -60,7 +60,8 @@ func (p *timePlan) addPeriod(period manifest.SourcePeriod) {
 // assignTimes returns the commit times of transactions, once the manifest has the periods that those would hide.
 func (f *Feed) assignTimes(ctx context.Context, head chain.Position, transactions []sourceapi.Transaction) ([]chain.Time, error) {
 	first := transactions[0]
-	if first.IsResync {
+	followsGap := f.tenant.GetManifest().FindSourceClosedTime(head) < head.Time
+	if first.IsResync || followsGap {
 		if err := f.readRecord(ctx); err != nil {
 			return nil, err
 		}
@@ -77,19 +78,21 @@ func (f *Feed) assignTimes(ctx context.Context, head chain.Position, transaction
 		if !next.IsFollowing() {
 			return newFencedError(next)
 		}
+		next.AddWatermark(f.getAcceptedWatermark())
 		for _, period := range plan.periods {
 			// The time of the base of a gap proves nothing about the file.
-			if provenTime := next.FindSourceClosedTime(head); period.FromTxid == head.Txid && provenTime < head.Time {
-				period.FromTime = min(period.FromTime, provenTime+1)
+			if followsGap && period.FromTxid == head.Txid {
+				period.FromTime = min(period.FromTime, head.Time)
 			}
 			next.AddSourcePeriod(period)
 		}
 		if first.IsResync {
-			// The period then refuses its times even before a later commit or watermark is stored.
-			next.Source.Watermark = next.Source.NewWatermark(head, plan.times[0]-1)
+			// The times before the period then resolve, whether or not a commit follows.
+			closure := next.Source.NewWatermark(head, plan.times[0]-1)
 			if changesNothing(first, head) {
-				next.Source.Watermark.Time++
+				closure.Time++
 			}
+			next.AddWatermark(closure)
 		}
 		return nil
 	})
@@ -206,7 +209,7 @@ func (f *Feed) saveWatermark(ctx context.Context) error {
 	}
 	return f.tenant.UpdateManifest(ctx, func(next *manifest.Manifest) error {
 		if next.IsFollowing() {
-			next.Source.Watermark = next.Source.Watermark.SelectLater(stored)
+			next.AddWatermark(stored)
 		}
 		return nil
 	})

@@ -110,6 +110,12 @@ func (r *recovery) truncateManifest(ctx context.Context, plan *chainPlan) (err e
 	} else if m.UncertainTimes, err = timerecord.ReadRanges(ctx, r.store, m.Tenant, m.UncertainTimes...); err != nil {
 		return err
 	}
+	if m.Mirror == nil && m.IsFollowing() && last.Txid > m.Compacted.Txid {
+		// The manifest of a copy may be older than its packs, and then lacks the uncaptured periods between their commits.
+		m.AddSourcePeriod(manifest.SourcePeriod{IsCaptured: true, Range: chain.Range{
+			FromTxid: m.Compacted.Txid, ToTxid: last.Txid, FromTime: m.FindSourceClosedTime(m.Compacted) + 1, ToTime: last.Time - 1,
+		}})
+	}
 	if last.Txid < m.Compacted.Txid {
 		m.Garbage = nil // It may have the last copy of later transactions, which the orphan sweep keeps.
 	}

@@ -47,9 +47,9 @@ func (m *Manifest) ListBranches() []Branch {
 	return slices.Concat(m.Branches, m.Mirror.Branches)
 }
 
-// RestrictsAccessOf reports whether m has other revocations than previous, or a deletion or a period of its source that previous lacks.
+// RestrictsAccessOf reports whether m has other revocations than previous, or a deletion or a change of its source that previous lacks.
 func (m *Manifest) RestrictsAccessOf(previous *Manifest) bool {
-	return m.IsDeleted() && !previous.IsDeleted() || m.HasSourcePeriodsBeyond(previous) ||
+	return m.IsDeleted() && !previous.IsDeleted() || m.HasLaterSourceThan(previous) ||
 		m.Tokens.Epoch != previous.Tokens.Epoch || !maps.Equal(m.Tokens.Revoked, previous.Tokens.Revoked)
 }
 

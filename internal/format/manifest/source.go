@@ -23,6 +23,8 @@ type Source struct {
 	Epoch        uint64     `json:"epoch"`
 	RegisteredAt chain.Time `json:"registered_at"`
 	Watermark    Watermark  `json:"watermark"`
+	// GapWatermarks has earlier ones whose txid precedes a Gap, and so has no successor that could replace them.
+	GapWatermarks []Watermark `json:"gap_watermarks,omitempty"`
 	// Periods, ordered by FromTime, lists the retained times that select no commit.
 	Periods []SourcePeriod `json:"periods,omitempty"`
 	// PeriodRevision increases with each addition to Periods.
@@ -65,9 +67,10 @@ func (m *Manifest) IsCapturedTxid(txid chain.Txid) bool {
 	return m.IsFollowing() || m.Source != nil && txid <= m.Source.Watermark.Txid
 }
 
-// HasSourcePeriodsBeyond reports whether m has a period that previous lacks.
-func (m *Manifest) HasSourcePeriodsBeyond(previous *Manifest) bool {
-	return m.Source != nil && m.Source.PeriodRevision > cmp.Or(previous.Source, &Source{}).PeriodRevision
+// HasLaterSourceThan reports whether m has a period or a cutover that previous lacks. Later commits depend on both.
+func (m *Manifest) HasLaterSourceThan(previous *Manifest) bool {
+	earlier := cmp.Or(previous.Source, &Source{})
+	return m.Source != nil && (m.Source.PeriodRevision > earlier.PeriodRevision || m.Source.IsCutOver && !earlier.IsCutOver)
 }
 
 // FindSourceClosedTime returns the time through which position is the last commit, according to its own time,
@@ -77,7 +80,7 @@ func (m *Manifest) FindSourceClosedTime(position chain.Position, watermarks ...W
 	if slices.ContainsFunc(m.Gaps, func(gap Gap) bool { return gap.Base.Txid == position.Txid }) {
 		closedTime-- // The file need not have had this state at that time.
 	}
-	for _, candidate := range append(watermarks, m.Source.Watermark) {
+	for _, candidate := range slices.Concat(watermarks, m.Source.GapWatermarks, []Watermark{m.Source.Watermark}) {
 		if candidate.Txid == position.Txid && candidate.Checksum == position.Checksum.Lo && candidate.PeriodRevision <= m.Source.PeriodRevision {
 			closedTime = max(closedTime, candidate.Time)
 		}
@@ -96,6 +99,26 @@ func (w Watermark) SelectLater(other Watermark) Watermark {
 		return other
 	}
 	return w
+}
+
+// PrecedesGap reports whether txid is the last state before a Gap.
+func (m *Manifest) PrecedesGap(txid chain.Txid) bool {
+	return slices.ContainsFunc(m.Gaps, func(gap Gap) bool { return gap.GetLastRestorable().Txid == txid })
+}
+
+// AddWatermark makes added the Watermark of m's Source if it is later, and keeps the other one if that precedes a gap.
+func (m *Manifest) AddWatermark(added Watermark) {
+	source := m.Source
+	if added == (Watermark{}) || added.PeriodRevision > source.PeriodRevision {
+		return
+	}
+	earlier, later := source.Watermark, source.Watermark.SelectLater(added)
+	if later != added {
+		earlier = added
+	}
+	if source.Watermark = later; earlier.Txid < later.Txid && !slices.Contains(source.GapWatermarks, earlier) {
+		source.GapWatermarks = slices.DeleteFunc(append(source.GapWatermarks, earlier), func(kept Watermark) bool { return !m.PrecedesGap(kept.Txid) })
+	}
 }
 
 // FindPeriod returns a period that contains instant, and prefers one that is not captured.
