@@ -168,6 +168,7 @@ func TestCaptureExcludesUncommittedFrames(t *testing.T) {
 				d.commit("SAVEPOINT s", "UPDATE items SET value = randomblob(300000)", "ROLLBACK TO s", "COMMIT")
 			},
 		} {
+			d.waitForBackup()
 			spill()
 			// Closed time passes the spill only once the agent has read the WAL and found no commit.
 			now := chain.Now()

@@ -12,8 +12,11 @@ import (
 
 var segmentFormat = chain.Format{Name: "spool segment", Magic: "BBSP", Version: 1}
 
-// An entry starts with the size and the xxh3-64 of its body.
-const entryPrefixSize = 12
+const (
+	segmentHeaderSize = chain.FormatHeaderSize + chain.ChecksumSize
+	// An entry starts with the size and the xxh3-64 of its body.
+	entryPrefixSize = 12
+)
 
 // Kind says what an Entry adds.
 type Kind uint8

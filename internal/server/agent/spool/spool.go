@@ -198,7 +198,7 @@ func (s *Spool) addSegment() error {
 	if len(s.segments) > 0 {
 		added.number = s.getLast().number + 1
 	}
-	content := appendEntry(segmentFormat.EncodeHeader(), Entry{Header: Header{Base: s.state.Base, State: s.state}})
+	content := appendEntry(chain.AppendChecksum(segmentFormat.EncodeHeader()), Entry{Header: Header{Base: s.state.Base, State: s.state}})
 	if err := vfs.WriteFile(s.files, s.getPath(added.number), content); err != nil {
 		return err
 	}
@@ -374,12 +374,12 @@ func (s *Spool) readEntries(position Position, size int64) (entries []Entry, _ e
 		return nil, err
 	}
 	if position.Offset == 0 {
-		if err := segmentFormat.CheckHeader(data); errors.Is(err, chain.ErrUnsupportedVersion) {
+		if _, err := segmentFormat.DecodeEnvelope(data[:min(len(data), segmentHeaderSize)]); errors.Is(err, chain.ErrUnsupportedVersion) {
 			return nil, fmt.Errorf("%s: %w", s.getPath(position.Segment), err)
 		} else if err != nil {
 			return nil, fmt.Errorf("%w: %s: %w", ErrDamaged, s.getPath(position.Segment), err)
 		}
-		data, position.Offset = data[chain.FormatHeaderSize:], chain.FormatHeaderSize
+		data, position.Offset = data[segmentHeaderSize:], segmentHeaderSize
 	}
 	for entry, entrySize := decodeEntry(data); entrySize > 0; entry, entrySize = decodeEntry(data) {
 		data, position.Offset = data[entrySize:], position.Offset+int64(entrySize)
