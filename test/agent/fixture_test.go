@@ -230,7 +230,11 @@ func (d *database) commit(statements ...string) {
 func (d *database) getStatus() (adminapi.TenantStatus, error) {
 	ctx, cancel := context.WithTimeout(d.t.Context(), 10*time.Second)
 	defer cancel()
-	return d.admin.GetStatus(ctx, d.name)
+	status, err := d.admin.GetStatus(ctx, d.name)
+	if err == nil && status.ID == (chain.TenantID{}) {
+		err = fmt.Errorf("%s is being copied", d.name)
+	}
+	return status, err
 }
 
 func (d *database) restoreHash(txid chain.Txid) (string, error) {

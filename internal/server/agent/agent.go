@@ -130,7 +130,7 @@ func New(options Options) (_ *Agent, err error) {
 	}
 	a.clock = sourceapi.NewClock(a.identity.ClockOffset)
 	a.cluster = &cluster{nodes: options.Nodes, clock: a.clock}
-	a.poller = &poller{watcher: a.watcher, activation: contextutil.NewSignal()}
+	a.poller = &poller{watcher: a.watcher, activation: contextutil.NewSignal(), files: map[*polledFile]bool{}}
 	return a, nil
 }
 

@@ -53,7 +53,6 @@ func (f *follower) runCapture(ctx context.Context) (err error) {
 		return err
 	}
 	c.polled = &polledFile{reader: c.reader, wake: f.captureWake}
-	f.agent.poller.add(c.polled)
 	f.updateStatus(func() { f.reader = c.reader })
 	defer func() {
 		f.updateStatus(func() { f.reader, f.walBytes, f.blocksWrites, f.isResyncing = nil, 0, false, false })
@@ -68,39 +67,46 @@ func (c *capture) run(ctx context.Context) error {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for isQuiet := false; ; {
+		c.agent.poller.add(c.polled)
 		delay, err := c.runStep()
+		isIdle := delay == untilWoken
+		if err == nil && isIdle {
+			delay, err = c.enterIdle(isQuiet)
+		}
 		if err != nil {
 			return err
 		}
-		switch {
-		case delay != untilWoken:
-		case isQuiet:
-			c.encoder = pageEncoder{hashes: &c.hashes}
-			c.reader.ReleaseBuffers()
-			if err := c.storeCursor(false); err != nil && !errors.Is(err, errSpoolFull) {
-				return err
-			}
-			c.spool.ReleaseBuffer()
-			timer.Reset(c.getAuditDelay())
-		default:
-			timer.Reset(idleDelay)
-		}
-		if delay != untilWoken {
-			timer.Reset(delay)
-		}
+		timer.Reset(delay)
 		isQuiet = false
 		select {
 		case <-ctx.Done():
-			_, err := c.readCommits() // A stop loses no commit that precedes it.
-			return ignoreRetryable(err)
+			return ignoreRetryable(c.readCommits()) // A stop loses no commit that precedes it.
 		case request := <-c.captureRequests:
+			c.agent.poller.add(c.polled)
 			request(c)
 		case <-c.captureWake:
-			c.agent.poller.activate(c.polled)
 		case <-timer.C:
-			isQuiet = delay == untilWoken
+			isQuiet = isIdle
 		}
 	}
+}
+
+// enterIdle returns the delay before the next step. Once the file has been quiet for idleDelay, it costs nothing until an event.
+func (c *capture) enterIdle(isQuiet bool) (time.Duration, error) {
+	if !isQuiet {
+		return idleDelay, nil
+	}
+	if err := ignoreRetryable(c.storeCursor(false)); err != nil {
+		return 0, err
+	}
+	if isSuspended, err := c.reader.SuspendPolling(); !isSuspended {
+		return idleDelay, err
+	}
+	c.agent.poller.remove(c.polled)
+	c.encoder = pageEncoder{hashes: &c.hashes}
+	c.reader.ReleaseBuffers()
+	c.spool.ReleaseBuffer()
+	return c.getAuditDelay(), nil
 }
 
 func ignoreRetryable(err error) error {
@@ -112,12 +118,8 @@ func ignoreRetryable(err error) error {
 
 // runStep does a bounded amount of work, and returns the delay before the next step.
 func (c *capture) runStep() (delay time.Duration, err error) {
-	hasCommits, err := c.readCommits()
-	if hasCommits {
-		c.agent.poller.activate(c.polled)
-	}
 	delay = untilWoken
-	if err == nil {
+	if err = c.readCommits(); err == nil {
 		delay, err = c.advanceScan()
 	}
 	if err == nil {
@@ -140,27 +142,27 @@ func (c *capture) runStep() (delay time.Duration, err error) {
 }
 
 // readCommits spools every commit that the wal-index has now.
-func (c *capture) readCommits() (hasCommits bool, _ error) {
+func (c *capture) readCommits() error {
 	cause, err := c.reader.Refresh()
 	if err != nil {
-		return false, err
+		return err
 	} else if cause != "" {
 		c.startResync(cause)
 	}
 	if err = c.flushSpool(); err != nil {
-		return false, err
+		return err
 	}
 	for err == nil && !c.reader.IsCaughtUp() {
-		if hasCommits = true; c.spool.IsFull() {
+		if c.spool.IsFull() {
 			err = fmt.Errorf("%w at --max-spool-bytes %d", errSpoolFull, c.agent.budget.LimitBytes)
 		} else {
 			err = c.readCommit()
 		}
 	}
 	if flushErr := c.flushSpool(); flushErr != nil {
-		return hasCommits, flushErr
+		return flushErr
 	}
-	return hasCommits, err
+	return err
 }
 
 func (c *capture) readCommit() error {
@@ -250,7 +252,7 @@ func (c *capture) handleCheckpoint(delay time.Duration) (time.Duration, error) {
 		return 0, err
 	}
 	c.agent.writeLockCount.Add(1)
-	_, err := c.readCommits()
+	err := c.readCommits()
 	if err == nil {
 		c.reader.WaitForCheckpoint()
 		err = c.allowRestart()

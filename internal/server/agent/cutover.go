@@ -170,7 +170,7 @@ func (f *follower) fenceFile(ctx context.Context, attempt string, isResumed bool
 
 // catchUp returns walreader.ErrBusy during a resync.
 func (c *capture) catchUp() error {
-	if _, err := c.readCommits(); err != nil || !c.isScanningForResync() {
+	if err := c.readCommits(); err != nil || !c.isScanningForResync() {
 		return err
 	}
 	return walreader.ErrBusy

@@ -2,7 +2,6 @@ package agent
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -11,67 +10,55 @@ import (
 )
 
 const (
-	// A file is read every activePollInterval until it has not changed for activeDuration.
+	// The poller runs every activePollInterval until no file has changed for idleDelay.
 	activePollInterval = time.Millisecond
-	activeDuration     = 200 * time.Millisecond
-	// The other files are read at an interval that grows with their number, which bounds the cost of idle files.
-	minIdlePollInterval     = 10 * time.Millisecond
-	maxIdlePollInterval     = 100 * time.Millisecond
-	idlePollIntervalPerFile = 25 * time.Microsecond
+	// idlePollInterval bounds the time interval of a commit to an idle file.
+	idlePollInterval = 50 * time.Millisecond
 	// captureInterval gathers the commits of a busy file, whose times the polls have noted.
 	captureInterval = 10 * time.Millisecond
 )
 
 type polledFile struct {
-	reader               *walreader.Reader
-	wake                 contextutil.Signal
-	changeTime, wakeTime time.Time
-	isActive, needsWake  bool
+	reader    *walreader.Reader
+	wake      contextutil.Signal
+	wakeTime  time.Time
+	needsWake bool
 }
 
-// poller reads the mapped wal-index of every file from one goroutine.
+// poller reads the mapped wal-index of every file that is in use, from one goroutine.
 type poller struct {
 	watcher *walreader.Watcher
 	// activation interrupts an idle interval.
 	activation contextutil.Signal
 
-	mutex         sync.Mutex
-	files, active []*polledFile
+	mutex      sync.Mutex
+	files      map[*polledFile]bool
+	changeTime time.Time
 }
 
+// add has no effect on a file that is polled already.
 func (p *poller) add(file *polledFile) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.files = append(p.files, file)
+	if !p.files[file] {
+		p.files[file], p.changeTime = true, time.Now()
+		p.activation.Notify()
+	}
 }
 
 func (p *poller) remove(file *polledFile) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	isRemoved := func(candidate *polledFile) bool { return candidate == file }
-	p.files, p.active = slices.DeleteFunc(p.files, isRemoved), slices.DeleteFunc(p.active, isRemoved)
-}
-
-// activate is for a change that the file's own goroutine has found.
-func (p *poller) activate(file *polledFile) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if len(p.active) == 0 {
-		p.activation.Notify()
-	}
-	p.activateLocked(file, time.Now())
-}
-
-func (p *poller) activateLocked(file *polledFile, now time.Time) {
-	if file.changeTime = now; !file.isActive {
-		file.isActive, p.active = true, append(p.active, file)
+	if delete(p.files, file); file.needsWake {
+		file.needsWake = false
+		file.wake.Notify()
 	}
 }
 
 func (p *poller) run(ctx context.Context) error {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	for sweepTime := (time.Time{}); ; {
+	for {
 		select {
 		case <-ctx.Done():
 			return nil
@@ -82,40 +69,26 @@ func (p *poller) run(ctx context.Context) error {
 		if err := p.watcher.ReadEvents(); err != nil {
 			return err
 		}
-		isSweep := !now.Before(sweepTime)
-		idleInterval, hasActive := p.pollFiles(now, isSweep)
-		if isSweep {
-			sweepTime = now.Add(idleInterval)
-		}
-		if hasActive {
-			timer.Reset(activePollInterval)
-		} else {
-			timer.Reset(sweepTime.Sub(now))
-		}
+		timer.Reset(p.pollFiles(now))
 	}
 }
 
-func (p *poller) pollFiles(now time.Time, isSweep bool) (idleInterval time.Duration, hasActive bool) {
+// pollFiles returns the delay before the next poll.
+func (p *poller) pollFiles(now time.Time) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	files := p.active
-	if isSweep {
-		files = p.files
-	}
-	for _, file := range files {
+	for file := range p.files {
 		activity := file.reader.Poll(now)
 		if activity != walreader.Idle {
-			file.needsWake = true
-			p.activateLocked(file, now)
+			file.needsWake, p.changeTime = true, now
 		}
 		if file.needsWake && (activity == walreader.Blocking || now.Sub(file.wakeTime) >= captureInterval) {
 			file.needsWake, file.wakeTime = false, now
 			file.wake.Notify()
 		}
 	}
-	p.active = slices.DeleteFunc(p.active, func(file *polledFile) bool {
-		file.isActive = now.Sub(file.changeTime) < activeDuration
-		return !file.isActive
-	})
-	return min(max(time.Duration(len(p.files))*idlePollIntervalPerFile, minIdlePollInterval), maxIdlePollInterval), len(p.active) > 0
+	if now.Sub(p.changeTime) < idleDelay {
+		return activePollInterval
+	}
+	return idlePollInterval
 }

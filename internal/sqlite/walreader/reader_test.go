@@ -252,6 +252,42 @@ func TestWatermarkPrecedesUnreadCommits(t *testing.T) {
 	require.True(t, r.GetWatermark().Before(before))
 }
 
+func TestSuspendedReaderIsWokenBeforeEveryChange(t *testing.T) {
+	r, writer := newReplica(t, stocksqlite.Python, 4096)
+	writer.Run("BEGIN IMMEDIATE")
+	isSuspended, err := r.SuspendPolling()
+	require.NoError(t, err)
+	require.False(t, isSuspended, "the writer may have written its frames already")
+	writer.Run("ROLLBACK")
+	for index, change := range []func(){
+		func() { writer.Run(increment) },
+		func() { writer.Run("PRAGMA wal_checkpoint") },
+		func() { writer.Run(increment) },
+		func() {
+			writer.Kill()
+			writer = stocksqlite.Open(t, stocksqlite.Python, r.path, "SELECT * FROM counter")
+		},
+		func() { writer.Close() },
+		func() { writer = stocksqlite.Open(t, stocksqlite.Python, r.path, increment) },
+	} {
+		_, cause := r.read()
+		require.Empty(t, cause)
+		isSuspended, err = r.SuspendPolling()
+		require.NoError(t, err)
+		require.True(t, isSuspended, index)
+		before := time.Now()
+		require.NoError(t, r.watcher.ReadEvents())
+		require.False(t, r.GetWatermark().Before(before), index)
+		before = time.Now()
+		change()
+		require.NoError(t, r.watcher.ReadEvents())
+		require.True(t, r.events.isPending.Load(), index)
+		_, err = r.Refresh()
+		require.NoError(t, err)
+		require.True(t, r.IsCaughtUp() || r.GetWatermark().Before(before), index)
+	}
+}
+
 func (r *replica) setFenced(isFenced bool) {
 	r.t.Helper()
 	require.NoError(r.t, r.PauseWrites())

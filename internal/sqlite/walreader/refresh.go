@@ -61,10 +61,12 @@ func (r *Reader) refreshHead() error {
 		r.headTime = start
 		var events fileEvents
 		if err := r.watcher.update(func() {
-			if events = r.events.fileEvents; r.events.isPending.Load() {
-				r.timeline.update(func() { r.timeline.isSettled = false })
-				r.events.isPending.Store(false)
-			}
+			events = r.events.fileEvents
+			r.timeline.update(func() {
+				if r.resumePollingLocked(); r.events.isPending.Swap(false) {
+					r.timeline.isSettled = false
+				}
+			})
 		}); err != nil {
 			return err
 		}

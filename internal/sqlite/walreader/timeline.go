@@ -1,9 +1,12 @@
 package walreader
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"bilberry.dev/bilberry/internal/format/wal"
 )
@@ -55,6 +58,8 @@ type timeline struct {
 	// isResyncing holds the watermark at heldWatermark.
 	isResyncing   bool
 	heldWatermark time.Time
+	// isSuspended is set while an inotify event precedes every commit, so that no poll is needed.
+	isSuspended bool
 	// isUrgent makes a commit count as Blocking.
 	isUrgent bool
 }
@@ -155,7 +160,58 @@ func (r *Reader) Poll(start time.Time) Activity {
 
 // GetWatermark returns a time such that every earlier commit has passed Advance. It is safe for concurrent use.
 func (r *Reader) GetWatermark() time.Time {
+	readTime := r.watcher.getReadTime()
 	r.timeline.mutex.Lock()
 	defer r.timeline.mutex.Unlock()
+	// The poll also finds the commit of an exclusive connection, whose write lock SuspendPolling cannot see.
+	if r.timeline.isSuspended && !r.events.isPending.Load() && r.timeline.pollLocked(readTime, r.events) != Idle {
+		r.events.wake()
+	}
 	return r.timeline.getWatermarkLocked()
+}
+
+// SuspendPolling makes the next write to the files call wake, and reports whether Poll is unnecessary until the next Refresh.
+func (r *Reader) SuspendPolling() (isSuspended bool, err error) {
+	if !r.timeline.isSettled || !r.IsCaughtUp() {
+		return false, nil
+	}
+	isIdle := true
+	if r.index != nil {
+		if r.watcher.watchWAL(r.events, true) != nil {
+			return false, nil // The WAL is unlinked, or the watches are used up.
+		}
+		// A writer holds this lock from before it writes a frame until it has committed it.
+		var lockType int16
+		lockType, err = getForeignLock(r.index.file, writeRange)
+		isIdle = err == nil && lockType == unix.F_UNLCK
+	}
+	r.timeline.update(func() {
+		if r.timeline.pollLocked(time.Time{}, r.events) != Idle {
+			isIdle = false
+			r.events.wake()
+		}
+		r.timeline.isSuspended = isIdle
+	})
+	if !isIdle {
+		err = errors.Join(err, r.watcher.watchWAL(r.events, false))
+	}
+	return isIdle, err
+}
+
+// resumePollingLocked advances the time through the period without an event. The caller has delivered the events,
+// and holds the mutexes of the Watcher and the timeline.
+func (r *Reader) resumePollingLocked() {
+	if !r.timeline.isSuspended {
+		return
+	}
+	quietTime := r.watcher.getReadTime()
+	if r.events.isPending.Load() {
+		quietTime = r.events.quietTime
+	}
+	if r.timeline.isSuspended = false; quietTime.After(r.timeline.pollTime) {
+		r.timeline.pollTime = quietTime
+	}
+	if r.index != nil {
+		r.watcher.removeWatch(&r.events.walWatch)
+	}
 }

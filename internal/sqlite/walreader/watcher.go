@@ -13,6 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -43,12 +44,14 @@ type subscription struct {
 	fileEvents
 	path                          string
 	directoryWatch, databaseWatch int32
-	// walWatch is 0 unless writes to the WAL are watched, which they are while it has no live wal-index.
+	// walWatch is 0 unless writes to the WAL are watched, which they are while it is not polled.
 	walWatch int32
 	// expectsCheckpoints is set while the reader's locks protect the current WAL.
 	expectsCheckpoints bool
 	// isPending is set by an event that the reader must handle before its watermark may advance.
 	isPending atomic.Bool
+	// quietTime precedes the event that has set isPending.
+	quietTime time.Time
 	wake      func()
 }
 
@@ -58,11 +61,14 @@ type directoryEntry struct {
 }
 
 // Watcher follows the lifecycle of databases and their WALs with one inotify instance.
-// A commit raises no event, since it only stores to mapped memory.
+// The commit itself raises no event, since it only stores to mapped memory.
 type Watcher struct {
 	file       *os.File
 	connection syscall.RawConn
 	descriptor int
+	// readAge is the time from creationTime to the start of the last complete read.
+	creationTime time.Time
+	readAge      atomic.Int64
 
 	mutex   sync.Mutex
 	buffer  []byte
@@ -81,7 +87,7 @@ func NewWatcher() (*Watcher, error) {
 		return nil, fmt.Errorf("create an inotify instance (see the sysctl fs.inotify.max_user_instances): %w", err)
 	}
 	watcher := &Watcher{
-		file: os.NewFile(uintptr(descriptor), "inotify"), descriptor: descriptor, buffer: make([]byte, 64<<10),
+		file: os.NewFile(uintptr(descriptor), "inotify"), descriptor: descriptor, creationTime: time.Now(), buffer: make([]byte, 64<<10),
 		byName: map[directoryEntry]*subscription{}, byWatch: map[int32]*subscription{},
 	}
 	watcher.connection, err = watcher.file.SyscallConn()
@@ -187,9 +193,10 @@ func (w *Watcher) watchWAL(target *subscription, isWatched bool) (err error) {
 func (w *Watcher) ReadEvents() error { return w.update(func() {}) }
 
 func (w *Watcher) readEventsLocked() error {
-	for w.err == nil {
+	for age := time.Since(w.creationTime); w.err == nil; {
 		size, err := unix.Read(w.descriptor, w.buffer)
 		if errors.Is(err, unix.EAGAIN) {
+			w.readAge.Store(int64(age))
 			break
 		} else if err != nil {
 			w.err = fmt.Errorf("read inotify events: %w", err)
@@ -210,18 +217,17 @@ func (w *Watcher) deliverEvent(watch int32, mask uint32, name string) {
 	case mask&unix.IN_Q_OVERFLOW != 0:
 		for _, target := range w.byName {
 			target.isReplaced = true
-			target.setPending()
+			w.setPending(target)
 		}
 		if w.onListingChange != nil {
 			w.onListingChange("")
 		}
 	case target != nil && watch == target.walWatch:
-		target.setPending()
+		w.setPending(target)
 	case target != nil && mask&unix.IN_MODIFY != 0:
 		target.modificationCount++
-		if !target.expectsCheckpoints {
-			target.isModified = true
-			target.setPending()
+		if target.isModified = target.isModified || !target.expectsCheckpoints; !target.expectsCheckpoints || target.walWatch != 0 {
+			w.setPending(target)
 		}
 	case name != "":
 		w.deliverNameEvent(watch, mask&appearanceMask != 0, name)
@@ -237,7 +243,7 @@ func (w *Watcher) deliverDirectoryLoss(watch int32) {
 	for entry, target := range w.byName {
 		if entry.watch == watch {
 			target.isReplaced = true
-			target.setPending()
+			w.setPending(target)
 		}
 	}
 }
@@ -245,13 +251,13 @@ func (w *Watcher) deliverDirectoryLoss(watch int32) {
 func (w *Watcher) deliverNameEvent(watch int32, hasAppeared bool, name string) {
 	if target := w.byName[directoryEntry{watch, name}]; target != nil {
 		target.isReplaced = true
-		target.setPending()
+		w.setPending(target)
 	}
 	if base, isWAL := strings.CutSuffix(name, walSuffix); isWAL {
 		if target := w.byName[directoryEntry{watch, base}]; target != nil {
 			target.walEpoch++
 			target.hasWAL, target.expectsCheckpoints = hasAppeared, false
-			target.setPending()
+			w.setPending(target)
 		} else {
 			name = base // A database that was refused may have entered WAL mode.
 		}
@@ -261,10 +267,15 @@ func (w *Watcher) deliverNameEvent(watch int32, hasAppeared bool, name string) {
 	}
 }
 
-func (s *subscription) setPending() {
-	s.isPending.Store(true)
-	s.wake()
+func (w *Watcher) setPending(target *subscription) {
+	if !target.isPending.Swap(true) {
+		target.quietTime = w.getReadTime()
+	}
+	target.wake()
 }
+
+// getReadTime returns a time before which every event has been delivered.
+func (w *Watcher) getReadTime() time.Time { return w.creationTime.Add(time.Duration(w.readAge.Load())) }
 
 // IsSidecar reports whether name is that of a file which SQLite keeps beside a database.
 func IsSidecar(name string) bool {

@@ -1,0 +1,17 @@
+.PHONY: install-better-sqlite3 test-agent test-agent-long
+
+AGENT_SEED_COUNT ?= 20
+
+# The driver is compiled with the headers of the installed Node.js, so that only the npm registry is needed.
+install-better-sqlite3:
+	cd internal/testsupport/stocksqlite && { test -f node_modules/better-sqlite3/build/Release/better_sqlite3.node || \
+		npm_config_build_from_source=true npm_config_nodedir="$$(node -p 'path.resolve(process.execPath, "../..")')" npm ci; }
+
+test-agent: install-better-sqlite3 ## Test the agent with better-sqlite3 too (needs Node.js with its headers, and a C++ compiler)
+	BILBERRY_TEST_JAVASCRIPT=1 $(GO) test ./internal/sqlite/walreader ./test/agent -count=1 -run '/better-sqlite3'
+
+test-agent-long: install-better-sqlite3 ## Compare every txid with the writer's record under faults, for AGENT_SEED_COUNT seeds
+	for seed in $$(seq $(AGENT_SEED_COUNT)); do \
+		BILBERRY_TEST_JAVASCRIPT=1 BILBERRY_AGENT_SEED=$$seed $(GO) test ./test/agent -count=1 \
+			-run 'TestCaptureMatchesEveryCommit|TestKilledAgentSkipsNoCommitSilently' || exit; \
+	done
