@@ -219,7 +219,7 @@ func TestLastCloseMatchesStockSQLite(t *testing.T) {
 	})
 }
 
-func (d *database) requireUncaptured(previousCount int, instant time.Time) adminapi.TenantStatus {
+func (d *database) requireUncaptured(previousCount int, instant time.Time) {
 	d.t.Helper()
 	var status adminapi.TenantStatus
 	d.waitUntil(func() error {
@@ -230,7 +230,6 @@ func (d *database) requireUncaptured(previousCount int, instant time.Time) admin
 	})
 	_, err := d.admin.ResolvePoint(d.t.Context(), d.name, chain.AtTime(chain.TimeOf(instant)))
 	require.Equal(d.t, failure.NotCaptured, failure.CodeOf(err), "%v in %v", instant, status.Uncaptured)
-	return status
 }
 
 // replaceDatabase closes the writer, and calls write with the image of another database.
@@ -306,19 +305,19 @@ func TestResyncDetectsEveryDiscontinuity(t *testing.T) {
 		f := startFixture(t, 1)
 		d := f.createDatabase("shop", program, 4096)
 		agent := f.startAgent("--audit-interval", "1s")
-		status := d.waitForBackup()
+		d.waitForBackup()
 		for name, cause := range discontinuities {
 			t.Log(name)
 			d.waitForLock()
 			require.Equal(t, []string{"0|0|0"}, d.writer.Run("PRAGMA wal_checkpoint(TRUNCATE)"))
 			d.commit(increment)
-			status = d.waitForBackup()
-			status = d.requireUncaptured(len(status.Uncaptured), cause(d, agent))
+			previousCount := len(d.waitForBackup().Uncaptured)
+			d.requireUncaptured(previousCount, cause(d, agent))
 		}
 
 		// No event announces a write that bypasses an open connection's WAL.
 		d.commit("INSERT INTO items VALUES (1000, 'the original text')", "PRAGMA wal_checkpoint(TRUNCATE)")
-		status = d.waitForBackup()
+		status := d.waitForBackup()
 		image, err := os.ReadFile(d.path)
 		require.NoError(t, err)
 		file, err := os.OpenFile(d.path, os.O_WRONLY, 0)
@@ -421,7 +420,7 @@ func TestFullSpoolBoundsWALSize(t *testing.T) {
 
 		agent.waitForMetric("unpublished_files", 0)
 		agent.stop()
-		agent = f.startAgent(append(flags, "--on-spool-full", "resync")...)
+		f.startAgent(append(flags, "--on-spool-full", "resync")...)
 		d.waitForLock()
 		f.setStoreDown(true)
 		d.writer.Run("PRAGMA busy_timeout=0")

@@ -24,6 +24,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/server/client"
 	"bilberry.dev/bilberry/internal/testsupport/stocksqlite"
 	"bilberry.dev/bilberry/internal/tools/devcluster"
@@ -291,12 +292,21 @@ func (d *database) checkHistory() (status adminapi.TenantStatus, skippedCount in
 	return status, skippedCount
 }
 
-// checkTimes requires that a time which resolves has no later commit, and every commit from a second earlier.
+// checkTimes requires that a time is refused for good, or has no later commit and every commit from a second earlier.
 func (d *database) checkTimes(indexes []int) {
 	d.t.Helper()
+	refusals := []failure.Code{failure.NotCaptured, failure.TimestampUncertain, failure.PointExpired}
 	for _, probed := range d.records[indexes[0]:] {
 		for _, instant := range []time.Time{probed.start, probed.end.Add(1100 * time.Millisecond)} {
-			receipt, err := d.admin.ResolvePoint(d.t.Context(), d.name, chain.AtTime(chain.TimeOf(instant)))
+			var receipt adminapi.Receipt
+			var err error
+			d.waitUntil(func() error {
+				receipt, err = d.admin.ResolvePoint(d.t.Context(), d.name, chain.AtTime(chain.TimeOf(instant)))
+				if slices.Contains(refusals, failure.CodeOf(err)) || instant.After(time.Now().Add(time.Minute)) {
+					return nil
+				}
+				return err
+			})
 			if err != nil {
 				continue
 			}

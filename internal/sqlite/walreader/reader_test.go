@@ -314,7 +314,7 @@ func TestFenceMakesTheDatabaseReadOnlyInEveryState(t *testing.T) {
 	}
 	states := map[string]func(*replica, *stocksqlite.Connection){
 		"open":         func(*replica, *stocksqlite.Connection) {},
-		"checkpointed": func(r *replica, writer *stocksqlite.Connection) { writer.Run("PRAGMA wal_checkpoint") },
+		"checkpointed": func(_ *replica, writer *stocksqlite.Connection) { writer.Run("PRAGMA wal_checkpoint") },
 		"empty WAL": func(r *replica, writer *stocksqlite.Connection) {
 			writer.Run("PRAGMA wal_checkpoint")
 			r.read()
