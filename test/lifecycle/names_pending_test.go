@@ -295,10 +295,12 @@ func TestForkWhosePointExpiresBeforeItsPinIsDeletedAndFreesItsName(t *testing.T)
 		f.insertRows(1)
 		time.Sleep(10 * time.Minute)
 		// The fork has resolved its point, and checks its name until that point has expired.
-		var expiry sync.Once
+		// A hedged request waits on a channel, because a wait for a mutex would stop the simulated time.
+		var hasStarted atomic.Bool
+		expired := make(chan struct{})
 		f.hook.Store(new(storeHook(func(_ *cluster.Machine, _, key string) {
 			if key == catalog.NameKey("copy")+".0" {
-				expiry.Do(func() {
+				if hasStarted.CompareAndSwap(false, true) {
 					f.requireSuccess(f.admin.UpdateSettings(f.ctx, name, adminapi.TenantSettings{Retention: "10s"}))
 					f.waitUntil(func() error {
 						if !f.readManifest().IsBeforeHistory(2) {
@@ -306,7 +308,9 @@ func TestForkWhosePointExpiresBeforeItsPinIsDeletedAndFreesItsName(t *testing.T)
 						}
 						return nil
 					})
-				})
+					close(expired)
+				}
+				<-expired
 			}
 		})))
 		_, err := f.admin.ForkTenant(f.ctx, name, "copy", chain.AtTxid(2))
