@@ -1,14 +1,17 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
 	"github.com/spf13/cobra"
 
+	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/server/client"
@@ -72,7 +75,16 @@ func (b bisection) selectRanges(ctx context.Context, command *cobra.Command) (tx
 			status, err = b.cluster.GetStatusIncludingDeleted(ctx, b.tenant)
 		}
 	}
-	ranges := txidRanges(status.Restorable).clipRanges(from, to)
+	var ranges txidRanges
+	// A bound that has resolved before the retained history is a mark.
+	for prefix, txid := range map[string]chain.Txid{"from-": from, "to-": to} {
+		isSet := command.Flags().Changed(prefix+"mark") || command.Flags().Changed(prefix+"txid")
+		if isSet && len(status.Restorable) > 0 && txid < status.Restorable[0].FromTxid {
+			ranges = append(ranges, adminapi.Range{FromTxid: txid, ToTxid: txid})
+		}
+	}
+	slices.SortFunc(ranges, func(a, b adminapi.Range) int { return cmp.Compare(a.FromTxid, b.FromTxid) })
+	ranges = append(slices.Compact(ranges), txidRanges(status.Restorable).clipRanges(from, to)...)
 	if err == nil && len(ranges) == 0 {
 		err = failure.Errorf(failure.NotBackedUp, "tenant %q has no restorable txid in the range", b.tenant)
 	}

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -112,6 +113,18 @@ func TestMarkCommands(t *testing.T) {
 	s.requireOrderCount(1, append([]string{"shop", "--mark", "v1"}, store...)...)
 	s.run(append([]string{"restore", "shop", "--mark", "v1", "--output", "restore.db"}, store...)...)
 	require.True(t, bytes.Equal(s.readFile("export.db"), s.readFile("restore.db")))
+}
+
+func TestBisectReadsAMarkBeyondRetention(t *testing.T) {
+	s, _ := startShop(t)
+	s.run("tenant", "mark", "shop", "v1")
+	s.run("sql", "shop", "INSERT INTO orders VALUES ('a'); INSERT INTO orders VALUES ('b')")
+	s.run("tenant", "sync", "shop")
+	s.run("tenant", "set-retention", "shop", "1s", "--force")
+	require.Eventually(t, func() bool {
+		return runJSON[adminapi.TenantStatus](s, "tenant", "status", "shop").Restorable[0].FromTxid == 4
+	}, commandTimeout, 200*time.Millisecond)
+	require.Contains(t, s.run("tenant", "bisect", "shop", "SELECT count(*) FROM orders", "--from-mark", "v1"), "one of txids 3 to 4")
 }
 
 func TestFleetRestoreAndUndoCountCommitsAndSurviveLostReplies(t *testing.T) {
