@@ -66,6 +66,13 @@ groups:
         annotations:
           summary: "A tenant on {{ $labels.instance }} has a broken chain that is not repaired."
           runbook: docs/operate/runbook.md#bilberrytenantunprotected
+      - alert: BilberrySourceSilent
+        expr: bilberry_tenants_source_silent > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The agent of a followed tenant on {{ $labels.instance }} is silent."
+          runbook: docs/operate/runbook.md#bilberrysourcesilent
       - alert: BilberryLogSpaceLow
         expr: bilberry_log_bytes / bilberry_log_limit_bytes > 0.6
         for: 2m

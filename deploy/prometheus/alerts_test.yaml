@@ -114,6 +114,18 @@ tests:
               runbook: docs/operate/runbook.md#bilberrytenantunprotected
   - interval: 1m
     input_series:
+      - {series: 'bilberry_tenants_source_silent{job="bilberry",instance="node1"}', values: 0+0x19 1+0x20}
+    alert_rule_test:
+      - {eval_time: 24m, alertname: BilberrySourceSilent, exp_alerts: []}
+      - eval_time: 25m
+        alertname: BilberrySourceSilent
+        exp_alerts:
+          - exp_labels: {severity: warning, job: bilberry, instance: node1}
+            exp_annotations:
+              summary: The agent of a followed tenant on node1 is silent.
+              runbook: docs/operate/runbook.md#bilberrysourcesilent
+  - interval: 1m
+    input_series:
       - {series: 'bilberry_log_bytes{job="bilberry",instance="node1"}', values: 60+0x19 61+0x20}
       - {series: 'bilberry_log_limit_bytes{job="bilberry",instance="node1"}', values: 100+0x19 100+0x20}
     alert_rule_test:

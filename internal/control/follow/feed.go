@@ -188,6 +188,10 @@ func newDivergedError(name string, head chain.Position, base sourceapi.Base) err
 
 // NewReadOnlyError refuses a change of the tenant of m, which follows a file.
 func NewReadOnlyError(m *manifest.Manifest) error {
+	if m.IsDeleted() {
+		return failure.Errorf(failure.Conflict, "tenant %q cannot be undeleted, because it followed the file %s:%s; fork it, or follow that file anew",
+			m.Name, m.Source.Host, m.Source.Path)
+	}
 	return failure.Errorf(failure.Conflict, "tenant %q is read-only, because it follows the file %s:%s; change that file, fork the tenant, or cut it over",
 		m.Name, m.Source.Host, m.Source.Path)
 }

@@ -93,7 +93,7 @@ func (s *Service) runMaintenance(ctx context.Context) {
 	for range task.Repeat(ctx, "source maintenance", maintenanceInterval) {
 		_ = parallel.ForEach(ctx, s.listFeeds(), maintenanceConcurrency, func(ctx context.Context, feed *Feed) error {
 			if err := s.maintainFeed(ctx, feed); err != nil && ctx.Err() == nil {
-				slog.Debug("saving the watermark of a silent source failed and is retried", "error", err)
+				slog.Debug("reading or saving the watermark of a source failed and is retried", "error", err)
 			}
 			return nil
 		})
@@ -112,15 +112,13 @@ func (s *Service) maintainFeed(ctx context.Context, feed *Feed) error {
 		s.removeFeed(feed)
 		return nil
 	}
-	if feed.measureSilence() <= sourceapi.SilenceTimeout {
-		return nil
+	// An early read keeps a later store outage from delaying the next batch.
+	if err := feed.readRecord(ctx); err != nil || feed.measureSilence() <= sourceapi.SilenceTimeout {
+		return err
 	}
 	if feed.measureSilence() > abandonmentTimeout && feed.lockWriter(ctx) == nil {
 		feed.discardStage()
 		feed.writerLock.Unlock()
-	}
-	if err := feed.readRecord(ctx); err != nil || feed.measureSilence() <= sourceapi.SilenceTimeout {
-		return err
 	}
 	return feed.saveWatermark(ctx)
 }

@@ -61,10 +61,8 @@ func (p *timePlan) addPeriod(period manifest.SourcePeriod) {
 func (f *Feed) assignTimes(ctx context.Context, head chain.Position, transactions []sourceapi.Transaction) ([]chain.Time, error) {
 	first := transactions[0]
 	followsGap := f.tenant.GetManifest().FindSourceClosedTime(head) < head.Time
-	if first.IsResync || followsGap {
-		if err := f.readRecord(ctx); err != nil {
-			return nil, err
-		}
+	if err := f.readRecord(ctx); err != nil {
+		return nil, err
 	}
 	closedTime := f.tenant.GetManifest().FindSourceClosedTime(head, f.getAcceptedWatermark())
 	if !first.IsResync || !changesNothing(first, head) {
@@ -179,10 +177,14 @@ func (f *Feed) readRecord(ctx context.Context) error {
 		return failure.Errorf(failure.Unavailable, "read the watermark of tenant %q: %w", m.Name, err)
 	}
 	f.RecordStoredWatermark(record[m.Tenant])
+	f.markRecordRead()
+	return nil
+}
+
+func (f *Feed) markRecordRead() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.hasReadRecord = true
-	return nil
 }
 
 // findClosedTime returns the time through which the store proves that it has every commit of the file.

@@ -37,6 +37,10 @@ func summarizeTenants(snapshot Snapshot, now time.Time) tenantSummary {
 func (s *tenantSummary) addTenant(status adminapi.TenantStatus, verifyInterval time.Duration, now time.Time) {
 	s.tenantCount++
 	s.databaseBytes += float64(status.SizeBytes)
+	if status.Source != nil && status.Source.State == adminapi.SourceSilent {
+		s.silentCount++
+		status.LagSeconds = 0 // The lag metrics describe this node, which has nothing to publish for it.
+	}
 	s.maxLagSeconds = max(s.maxLagSeconds, status.LagSeconds)
 	for index, threshold := range lagThresholds {
 		if status.LagSeconds > threshold {
@@ -49,9 +53,6 @@ func (s *tenantSummary) addTenant(status adminapi.TenantStatus, verifyInterval t
 	if source := status.Source; source != nil {
 		s.followedCount++
 		s.maxSilenceSeconds = max(s.maxSilenceSeconds, now.Sub(source.LastContactAt).Seconds())
-		if source.State == adminapi.SourceSilent {
-			s.silentCount++
-		}
 	}
 	if len(status.Uncaptured) > 0 {
 		s.uncapturedCount++
