@@ -48,6 +48,19 @@ func TestTenantsAreAggregated(t *testing.T) {
 	})
 }
 
+func TestSilentSourceIsNoLagOfItsNode(t *testing.T) {
+	describeSource := func(state adminapi.SourceState, uncapturedCount int) adminapi.SourceStatus {
+		return adminapi.SourceStatus{Source: &adminapi.Source{State: state}, Uncaptured: make([]adminapi.Range, uncapturedCount)}
+	}
+	lines := strings.Split(scrapeMetrics(t,
+		adminapi.TenantStatus{LagSeconds: 3, SourceStatus: describeSource(adminapi.SourceFollowing, 2)},
+		adminapi.TenantStatus{LagSeconds: 900, SourceStatus: describeSource(adminapi.SourceSilent, 0)}), "\n")
+	assert.Subset(t, lines, []string{
+		"bilberry_tenants_followed 2", "bilberry_tenants_source_silent 1", "bilberry_tenants_with_uncaptured_periods 1",
+		"bilberry_backup_lag_max_seconds 3",
+	})
+}
+
 func TestSeriesCountIsIndependentOfTenantCount(t *testing.T) {
 	exposition := scrapeMetrics(t, slices.Repeat([]adminapi.TenantStatus{{Name: "shop"}}, 2500)...)
 	assert.Equal(t, strings.Count(scrapeMetrics(t), "\nbilberry_"), strings.Count(exposition, "\nbilberry_"))

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"iter"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -165,7 +166,8 @@ func TestAgeSweepDeletesOnlyAgedObjectsAndListsLittleWithoutThem(t *testing.T) {
 		sweeper := garbage.AgeSweeper{Store: store, FindCutoff: func(period time.Duration) chain.Time { return chain.Now().Add(-period) }}
 		require.NoError(t, sweeper.SweepKinds(t.Context()))
 		require.Len(t, store.Keys(), 8002)
-		require.LessOrEqual(t, listCount, 3, "one page of each kind, and one after the last key")
+		agedKinds := slices.DeleteFunc(slices.Clone(layout.Kinds), func(kind *layout.Kind) bool { return !kind.AllowsDeletion(layout.DeleteAged) })
+		require.LessOrEqual(t, listCount, len(agedKinds)+1, "one page of each kind, and one after the last key")
 
 		time.Sleep(2 * time.Hour)
 		require.NoError(t, sweeper.SweepKinds(t.Context()))
