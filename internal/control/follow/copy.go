@@ -288,7 +288,7 @@ func (c *Copy) CommitBatch(ctx context.Context, batch sourceapi.Batch) (sourceap
 		return sourceapi.State{}, err
 	}
 	options.Tasks.Go(func(ctx context.Context) { _ = copyrecord.ForgetNode(ctx, options.Store, c.name) }) // Otherwise it ages.
-	feed.markRecordRead() // It has no earlier owner.
+	feed.markRecordRead()                                                                                 // It has no earlier owner.
 	feed.recordContact()
 	return feed.confirmState(ctx, 1, true)
 }
