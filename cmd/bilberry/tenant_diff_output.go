@@ -54,7 +54,12 @@ func (p *diffJSONPrinter) printPage(output *bufio.Writer, page adminapi.DiffPage
 			_ = output.WriteByte(',')
 		}
 		p.hasChanges = true
-		fmt.Fprintf(output, "\n    %s", encode(change))
+		// The encoder would validate the rows again, which takes as long as reading them.
+		fmt.Fprintf(output, "\n    {\"table\":%s,", encode(change.Table))
+		if change.VirtualTable != "" {
+			fmt.Fprintf(output, `"virtual_table":%s,`, encode(change.VirtualTable))
+		}
+		fmt.Fprintf(output, `"operation":%q,"key":%s,"before":%s,"after":%s}`, change.Operation, change.Key, change.Before, change.After)
 	}
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -27,25 +28,28 @@ func (t *Tenant) ReadDiff(ctx context.Context, query adminapi.DiffQuery, deliver
 	request := rowdiff.PageRequest{Limit: query.Limit, IsSQL: query.IsSQL, Memory: memory}
 	subject := fmt.Sprint(t.id, query.IsSQL, query.Table)
 	var token rowdiff.PageToken
-	if query.Cursor != "" {
-		if err := token.Decode(query.Cursor, subject); err != nil {
-			return err
-		}
-		if request.Start = &token.Cursor; query.To == (chain.Point{}) {
-			query.To = chain.AtTxid(token.ToTxid)
-		}
+	var positions [2]chain.Position
+	var err error
+	if query.Cursor == "" {
+		positions, err = t.resolveDiffPoints(ctx, query.From, query.To)
+		token.FromTxid, token.ToTxid = positions[0].Txid, positions[1].Txid
+	} else if err = token.Decode(query.Cursor, subject); err == nil {
+		request.Start = &token.Cursor
+		err = cmp.Or(t.checkCursorPoint(ctx, query.From, token.FromTxid), t.checkCursorPoint(ctx, query.To, token.ToTxid))
 	}
-	positions, err := t.resolveDiffPoints(ctx, query)
 	if err != nil {
 		return action.MarkTransient(err)
 	}
-	from, to := positions[0].Txid, positions[1].Txid
-	if request.Start != nil && (from != token.FromTxid || to != token.ToTxid) {
-		return failure.Errorf(failure.InvalidRequest,
-			"the cursor continues the diff from txid %d to %d, but the points are txids %d and %d", token.FromTxid, token.ToTxid, from, to)
-	}
+	from, to := token.FromTxid, token.ToTxid
 	key := pastsql.Key{Owner: t.share, Tenant: t.id, Point: fmt.Sprintf("diff from %d to %d of %q", from, to, query.Table), Opener: t.getBackup()}
-	open := func(ctx context.Context) (*storedDiff, error) { return t.openStoredDiff(ctx, positions, query.Table) }
+	open := func(ctx context.Context) (_ *storedDiff, err error) {
+		if query.Cursor != "" {
+			if positions, err = t.resolveDiffPoints(ctx, chain.AtTxid(from), chain.AtTxid(to)); err != nil {
+				return nil, err
+			}
+		}
+		return t.openStoredDiff(ctx, positions, query.Table)
+	}
 	var page adminapi.DiffPage
 	err = pastsql.Use(ctx, t.host.pastPoints, key, open, func(diff *storedDiff) (err error) {
 		var next *rowdiff.Cursor
@@ -64,18 +68,33 @@ func (t *Tenant) ReadDiff(ctx context.Context, query adminapi.DiffQuery, deliver
 	return deliver(page)
 }
 
-func (t *Tenant) resolveDiffPoints(ctx context.Context, query adminapi.DiffQuery) (positions [2]chain.Position, _ error) {
+// checkCursorPoint requires that point, unless it is the latest, selects the txid of a cursor, and that this is
+// retained. For a txid or a mark it needs no read of the store.
+func (t *Tenant) checkCursorPoint(ctx context.Context, point chain.Point, txid chain.Txid) error {
+	current := t.getBackup().Manifest()
+	point, err := current.ResolveMark(cmp.Or(point, chain.AtTxid(txid)))
+	if err == nil && (point.Txid == nil || restore.CheckRetained(current, point) != nil) {
+		var position chain.Position
+		position, err = t.resolvePoint(ctx, t.host.history.GetLimits(t.share).PastSQLStore, point)
+		point = chain.AtTxid(position.Txid)
+	}
+	if err == nil && *point.Txid != txid {
+		return failure.Errorf(failure.InvalidRequest, "a point of the request is txid %d, but that of the cursor is txid %d", *point.Txid, txid)
+	}
+	return err
+}
+
+// resolveDiffPoints also starts to load the indexes of both points.
+func (t *Tenant) resolveDiffPoints(ctx context.Context, from, to chain.Point) (positions [2]chain.Position, _ error) {
 	store := t.host.history.GetLimits(t.share).PastSQLStore
 	var errs [2]error
 	var resolutions sync.WaitGroup
-	for index, point := range []chain.Point{query.From, query.To} {
-		if query.Cursor == "" {
-			t.host.tasks.Go(func(ctx context.Context) {
-				ctx, cancel := context.WithCancel(ctx)
-				defer cancel()
-				t.getBackup().NewReaderOf(store).PrefetchPoint(ctx, point, t.newPastPageOptions(ctx))
-			})
-		}
+	for index, point := range []chain.Point{from, to} {
+		t.host.tasks.Go(func(ctx context.Context) {
+			ctx, cancel := context.WithCancel(ctx)
+			defer cancel()
+			t.getBackup().NewReaderOf(store).PrefetchPoint(ctx, point, t.newPastPageOptions(ctx))
+		})
 		resolutions.Go(func() {
 			positions[index], errs[index] = t.resolvePoint(objectstore.WithUrgentReads(ctx), store, point)
 		})
@@ -116,8 +135,9 @@ func (t *Tenant) openStoredDiff(ctx context.Context, positions [2]chain.Position
 		})
 	}
 	loads.Go(func() (err error) {
-		from, to := positions[0].Txid, positions[1].Txid
-		options.ChangedPages, err = t.listChangedPages(objectstore.WithUrgentReads(loadContext), min(from, to), max(from, to))
+		var pages []iter.Seq[uint32]
+		pages, err = t.listPagesBetween(objectstore.WithUrgentReads(loadContext), positions[0].Txid, positions[1].Txid)
+		options.ChangedPages = concatenatePages(pages...)
 		if errors.Is(err, restore.ErrNeedsFullRestore) || failure.CodeOf(err) == failure.PointExpired {
 			options.ChangedPages, err = nil, nil // Every row is compared.
 		}
@@ -132,4 +152,37 @@ func (t *Tenant) openStoredDiff(ctx context.Context, positions [2]chain.Position
 		return nil, err
 	}
 	return diff, nil
+}
+
+// listPagesBetween returns the pages that the transactions on the path between two txids have patched.
+// The path from a txid after a rewind by a switch leads through the target of that rewind.
+func (t *Tenant) listPagesBetween(ctx context.Context, first, second chain.Txid) (lists []iter.Seq[uint32], _ error) {
+	for current := t.getBackup().Manifest(); first != second; {
+		first, second = min(first, second), max(first, second)
+		after, next := first, first
+		for rewind, isFound := current.FindRewind(after, second); isFound; rewind, isFound = current.FindRewind(after, second) {
+			after, next = rewind.Base.Txid, rewind.TargetTxid
+		}
+		if after < second {
+			pages, err := t.listChangedPages(ctx, after, second)
+			if err != nil {
+				return nil, err
+			}
+			lists = append(lists, pages)
+		}
+		second = next
+	}
+	return lists, nil
+}
+
+func concatenatePages(lists ...iter.Seq[uint32]) iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		for _, pages := range lists {
+			for page := range pages {
+				if !yield(page) {
+					return
+				}
+			}
+		}
+	}
 }

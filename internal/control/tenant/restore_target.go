@@ -142,15 +142,7 @@ func (r restoreTarget) listCandidates(ctx context.Context, currentTxid chain.Txi
 		return nil, err
 	}
 	ownPages, err := r.tenant.listChangedPages(ctx, origin.Txid, currentTxid)
-	return func(yield func(uint32) bool) {
-		for _, pages := range []iter.Seq[uint32]{sourcePages, ownPages} {
-			for page := range pages {
-				if !yield(page) {
-					return
-				}
-			}
-		}
-	}, err
+	return concatenatePages(sourcePages, ownPages), err
 }
 
 // listChangedPages is restore.Reader.ListChangedPages for committed transactions,

@@ -13,6 +13,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/parallel"
 )
 
 // diffRetryTimeout outlasts a failover, after which a cursor continues on the new owner.
@@ -46,20 +47,31 @@ func (c *Client) ReadDiffPage(ctx context.Context, name string, query adminapi.D
 	return Call[adminapi.DiffPage](ctx, c, http.MethodGet, getTenantPath(name)+"/diff?"+parameters.Encode(), nil)
 }
 
-// ReadDiffPages yields the pages of a diff, and ends after an error. It repeats a later page that was refused for now.
+// ReadDiffPages yields the pages of a diff, and ends after an error. It reads the next page while the caller handles one.
 func (c *Client) ReadDiffPages(ctx context.Context, name string, query adminapi.DiffQuery) iter.Seq2[adminapi.DiffPage, error] {
 	return func(yield func(adminapi.DiffPage, error) bool) {
-		for query := query; ; {
-			page, err := backoff.Retry(ctx, func() (adminapi.DiffPage, error) {
-				page, err := c.ReadDiffPage(ctx, name, query)
-				if code := failure.CodeOf(err); err != nil && (query.Cursor == "" || code != failure.Unavailable && code != failure.RateLimited) {
-					err = backoff.Permanent(err)
-				}
-				return page, err
-			}, backoff.WithMaxElapsedTime(diffRetryTimeout))
-			if query.Cursor = page.NextCursor; !yield(page, err) || err != nil || query.Cursor == "" {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		page, err := c.ReadDiffPage(ctx, name, query)
+		for err == nil && page.NextCursor != "" {
+			nextQuery := query
+			nextQuery.Cursor = page.NextCursor
+			waitForNext := parallel.Start(func() (adminapi.DiffPage, error) { return c.retryDiffPage(ctx, name, nextQuery) })
+			if !yield(page, nil) {
 				return
 			}
+			page, err = waitForNext()
 		}
+		yield(page, err)
 	}
+}
+
+func (c *Client) retryDiffPage(ctx context.Context, name string, query adminapi.DiffQuery) (adminapi.DiffPage, error) {
+	return backoff.Retry(ctx, func() (adminapi.DiffPage, error) {
+		page, err := c.ReadDiffPage(ctx, name, query)
+		if code := failure.CodeOf(err); err != nil && code != failure.Unavailable && code != failure.RateLimited {
+			err = backoff.Permanent(err)
+		}
+		return page, err
+	}, backoff.WithMaxElapsedTime(diffRetryTimeout))
 }

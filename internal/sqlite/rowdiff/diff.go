@@ -37,6 +37,9 @@ type Options struct {
 	// Memory, if not nil, provides the buffers of pages and rows.
 	Memory   *resource.Pool
 	Throttle parallel.Throttle
+
+	// onlyScans lets tests reach scanTables in a small database.
+	onlyScans bool
 }
 
 // Operation is what happened to a row.
@@ -142,7 +145,7 @@ func (d *Diff) ReadTableChanges(ctx context.Context, table *TablePair) iter.Seq2
 
 func (d *Diff) readTableRange(ctx context.Context, startIndex, endIndex int) iter.Seq2[Change, error] {
 	return func(yield func(Change, error) bool) {
-		err := d.visitSteps(ctx, Cursor{TableIndex: startIndex}, endIndex, func(change *Change, _ Cursor) bool {
+		err := d.visitSteps(ctx, Cursor{TableIndex: startIndex}, endIndex, 0, func(change *Change, _ Cursor) bool {
 			return change == nil || yield(*change, nil)
 		})
 		if err != nil {
@@ -163,11 +166,12 @@ type Cursor struct {
 
 // VisitChanges calls visit for each change after start until it returns false. next resumes after that change.
 // While it compares equal rows it also calls visit with a nil change, so that the caller can bound its time.
-func (d *Diff) VisitChanges(ctx context.Context, start Cursor, visit func(change *Change, next Cursor) bool) error {
+// expectedCount, which may be 0, sizes the first reads.
+func (d *Diff) VisitChanges(ctx context.Context, start Cursor, expectedCount int, visit func(change *Change, next Cursor) bool) error {
 	if start.TableIndex < 0 || start.TableIndex > len(d.tables) {
 		return errInvalidCursor
 	}
-	return d.visitSteps(ctx, start, len(d.tables), visit)
+	return d.visitSteps(ctx, start, len(d.tables), expectedCount, visit)
 }
 
 var (
@@ -175,14 +179,14 @@ var (
 	errStopped       = errors.New("the visitor has stopped")
 )
 
-func (d *Diff) visitSteps(ctx context.Context, start Cursor, endIndex int, visit func(*Change, Cursor) bool) error {
+func (d *Diff) visitSteps(ctx context.Context, start Cursor, endIndex, expectedCount int, visit func(*Change, Cursor) bool) error {
 	memory := d.options.Memory.NewReservation(d.options.Engine.Owner)
 	defer memory.Release()
 	for cursor := start; cursor.TableIndex < endIndex; cursor = (Cursor{TableIndex: cursor.TableIndex + 1}) {
 		if !d.MayDiffer(d.tables[cursor.TableIndex]) {
 			continue
 		}
-		if err := d.compareTable(ctx, cursor, memory, visit); errors.Is(err, errStopped) {
+		if err := d.compareTable(ctx, cursor, expectedCount, memory, visit); errors.Is(err, errStopped) {
 			return nil
 		} else if err != nil {
 			return explainError(err)
@@ -194,6 +198,10 @@ func (d *Diff) visitSteps(ctx context.Context, start Cursor, endIndex int, visit
 // MayDiffer returns false only for a table without changes. It reads no page.
 func (d *Diff) MayDiffer(table *TablePair) bool {
 	return !d.canSkipSubtrees(table) || table.Before.rootPage != table.After.rootPage || d.dirty.contains(table.After.rootPage)
+}
+
+func (d *Diff) getPageSize() int {
+	return max(d.states[fromSide].header.PageSize, d.states[toSide].header.PageSize)
 }
 
 func (d *Diff) canSkipSubtrees(table *TablePair) bool { return d.dirty != nil && table.hasSameLayout }

@@ -49,6 +49,15 @@ func TestAlteredTablesGiveTheRowsWhoseValuesDiffer(t *testing.T) {
 	}
 }
 
+func TestVacuumChangesOnlyTheRowsThatItRenumbers(t *testing.T) {
+	t.Parallel()
+	history := openDatabase(t, nil)
+	history.commit(`CREATE TABLE keyed(a TEXT PRIMARY KEY); CREATE TABLE plain(a);
+		INSERT INTO keyed(rowid, a) VALUES (1, 'x'), (5, 'y'); INSERT INTO plain(rowid, a) SELECT rowid, a FROM keyed`)
+	require.Equal(t, []string{`insert plain [2] () ("y")`, `delete plain [5] ("y") ()`},
+		formatChanges(readChanges(t, history.openDiff(0, history.commit("VACUUM"), ""))))
+}
+
 func TestTableSelectsByEitherNameAndIncludesShadowTables(t *testing.T) {
 	t.Parallel()
 	history := openDatabase(t, nil)
@@ -111,14 +120,22 @@ func TestLaterPageReadsOnlyItsOwnPartOfALargeChange(t *testing.T) {
 	}
 }
 
-func TestOverflowPageFarFromItsRowIsFoundByAFullComparison(t *testing.T) {
+func TestOverflowPageFarFromItsRowIsFoundByAScanOfItsTable(t *testing.T) {
 	t.Parallel()
-	history := openDatabase(t, nil)
-	history.commit("CREATE TABLE t(body, tail); INSERT INTO t VALUES ('', 1000); CREATE TABLE filler AS SELECT zeroblob(6000000);" +
-		"UPDATE t SET body = zeroblob(20000)")
-	diff := history.openDiff(0, history.commit("UPDATE t SET tail = 1001"), "")
-	require.True(t, diff.IsFullComparison())
-	require.Len(t, readChanges(t, diff), 1)
+	for _, options := range []string{"", "WITHOUT ROWID"} {
+		history := openDatabase(t, nil)
+		history.commit("PRAGMA page_size=1024; CREATE TABLE t(id INTEGER PRIMARY KEY, body, tail) " + options + ";" +
+			"INSERT INTO t SELECT value, zeroblob(3000), 1000 FROM generate_series(1, 1500); CREATE TABLE filler(body);" +
+			"INSERT INTO filler SELECT zeroblob(900) FROM generate_series(1, 60000);" +
+			"UPDATE t SET body = zeroblob(3000 + 1020 * 6000) WHERE id = 700; UPDATE t SET body = zeroblob(3000 + 1020 * 9) WHERE id % 200 = 0")
+		for _, id := range []int{1400, 700} { // The end of the longest chain is also far from its start.
+			history.commit(fmt.Sprint("UPDATE t SET tail = 1001 WHERE id = ", id))
+			changes, pageCount := history.countReads()
+			require.Len(t, changes, 1)
+			require.EqualValues(t, id, changes[0].Key[0].Integer)
+			require.Less(t, pageCount, int64(50_000), "%s %d", options, id)
+		}
+	}
 }
 
 func TestIncompleteListOfChangedPagesOmitsNoRow(t *testing.T) {
@@ -155,7 +172,7 @@ func TestMemoryIsReservedAndReleased(t *testing.T) {
 	for toIndex, expected := range map[int]failure.Code{1: "", 2: failure.RateLimited} {
 		diff, err := rowdiff.Open(t.Context(), history.images[0], history.images[toIndex], rowdiff.Options{Memory: memory, Engine: engine.Options{Owner: "tenant"}})
 		require.NoError(t, err)
-		err = diff.VisitChanges(t.Context(), rowdiff.Cursor{}, func(*rowdiff.Change, rowdiff.Cursor) bool { return true })
+		err = diff.VisitChanges(t.Context(), rowdiff.Cursor{}, 0, func(*rowdiff.Change, rowdiff.Cursor) bool { return true })
 		require.Equal(t, expected, failure.CodeOf(err), "%v", err)
 		require.NoError(t, diff.Close())
 		require.Zero(t, memory.GetUsage().Reserved)

@@ -17,11 +17,13 @@ import (
 //
 // Pages do not refer to their parents. But the highest changed page below an unchanged one has the same parent in both
 // states, so it is enough to find the ancestors of each changed page in the second state. A b-tree page is found by
-// its first key (locate.go), and an overflow page by the cell whose chain leads to it (overflow.go).
+// its first key (locate.go), and an overflow page by the cell whose chain leads to it (overflow.go, scan.go).
 
 const (
 	// batchBytes is the size of the pages of one state that are held at once.
 	batchBytes = 4 << 20
+	// concurrentBatchCount is the number of batches that are read while the pages of another are located.
+	concurrentBatchCount = 3
 	// A change of over minStreamedBytes and of over a quarter of the pages is compared whole, which reads each page once.
 	minStreamedBytes = 32 << 20
 )
@@ -90,13 +92,13 @@ type dirtySearch struct {
 	checksum chain.Checksum
 }
 
-// findDirtyPages returns nil if it cannot account for every changed page.
+// findDirtyPages returns nil if candidates lacks a changed page.
 func (d *Diff) findDirtyPages(ctx context.Context, candidates *pageSet) (*pageSet, error) {
 	from, to := d.states[fromSide], d.states[toSide]
 	if from.header.UsableSize != to.header.UsableSize {
 		return nil, nil
 	}
-	memory, err := d.options.Memory.Reserve(d.options.Engine.Owner, 4*int64(min(batchBytes, candidates.count*to.header.PageSize)))
+	memory, err := d.options.Memory.Reserve(d.options.Engine.Owner, sideCount*int64(min((concurrentBatchCount+1)*batchBytes, candidates.count*to.header.PageSize)+batchBytes))
 	if err != nil {
 		return nil, err
 	}
@@ -107,8 +109,20 @@ func (d *Diff) findDirtyPages(ctx context.Context, candidates *pageSet) (*pageSe
 		dirty: newPageSet(pageCount), suspects: newPageSet(pageCount), owners: newPageSet(pageCount),
 	}
 	search.listTableTrees()
-	for batch := range candidates.splitIntoBatches(d.getBatchSize()) {
-		if err := search.addCandidates(ctx, batch); err != nil {
+	type batch struct {
+		numbers []uint32
+		images  [sideCount]map[uint32][]byte
+	}
+	readBatch := func(ctx context.Context, numbers []uint32) (batch, error) {
+		images, err := d.readImages(ctx, numbers)
+		return batch{numbers, images}, err
+	}
+	batches := parallel.FromSlice(slices.Collect(candidates.splitIntoBatches(d.getBatchSize())))
+	for current, err := range parallel.Map(ctx, batches, parallel.Window[[]uint32]{Capacity: concurrentBatchCount}, readBatch) {
+		if err == nil {
+			err = search.addCandidates(ctx, current.numbers, current.images)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -116,19 +130,15 @@ func (d *Diff) findDirtyPages(ctx context.Context, candidates *pageSet) (*pageSe
 	if search.checksum != to.source.Position().Checksum {
 		return nil, nil
 	}
-	if err := search.resolveSuspects(ctx); err != nil || search.suspects.count > 0 {
+	if err := search.resolveSuspects(ctx); err != nil {
 		return nil, err
 	}
 	return search.dirty, nil
 }
 
-func (s *dirtySearch) addCandidates(ctx context.Context, numbers []uint32) error {
-	images, err := s.readImages(ctx, numbers)
-	if err != nil {
-		return err
-	}
+func (s *dirtySearch) addCandidates(ctx context.Context, numbers []uint32, images [sideCount]map[uint32][]byte) error {
 	var targets []*target
-	err = parallel.RunThrottled(ctx, s.options.Throttle, len(numbers)*s.to.header.PageSize, func() error {
+	err := parallel.RunThrottled(ctx, s.options.Throttle, len(numbers)*s.to.header.PageSize, func() error {
 		for _, number := range numbers {
 			before, after := images[fromSide][number], images[toSide][number]
 			if bytes.Equal(before, after) {

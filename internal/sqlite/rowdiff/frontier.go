@@ -1,9 +1,11 @@
 package rowdiff
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"bilberry.dev/bilberry/internal/format/btree"
 )
@@ -27,7 +29,7 @@ type frontier struct {
 	// items is in descending key order, so that the next item is the last.
 	items []item
 	// leafDepth is 0 until a leaf has been read. The root has depth 1.
-	leafDepth uint8
+	leafDepth *atomic.Uint32
 	// pending has the unread subtrees of items that are not dirty. Its value is set once the other frontier has the same one.
 	pending   map[uint32]bool
 	readCount uint32
@@ -67,14 +69,15 @@ func (f *frontier) advance() {
 }
 
 // interiorWeight makes an interior page count as several leaves, which bounds the children that one read adds to items.
-const interiorWeight = 32
+const interiorWeight = 16
 
 // popWindow removes the next items that are not shared, up to pageCount pages, and returns them in key order.
 func (f *frontier) popWindow(pageCount int) (window []item) {
+	leafDepth := cmp.Or(uint8(f.leafDepth.Load()), btree.MaxDepth)
 	for pageCount > 0 && f.getHead() != nil {
 		head := &f.items[len(f.items)-1]
 		switch {
-		case head.page == nil && head.depth < f.leafDepth:
+		case head.page == nil && head.depth < leafDepth:
 			pageCount -= interiorWeight
 		case head.page == nil || head.page.IsLeaf():
 			pageCount--
@@ -119,7 +122,7 @@ func (m *merger) pushPage(ctx context.Context, side int, subtree item, data []by
 		}
 	}
 	if page.IsLeaf() {
-		if f.leafDepth = subtree.depth; firstIndex < page.CountCells() {
+		if f.leafDepth.Store(uint32(subtree.depth)); firstIndex < page.CountCells() {
 			f.items = append(f.items, item{number: subtree.number, page: &page, cellIndex: int32(firstIndex), endIndex: int32(page.CountCells())})
 		}
 		return nil

@@ -86,6 +86,21 @@ type descent struct {
 	targets []*target
 }
 
+func listPageNumbers(descents []*descent) []uint32 {
+	numbers := make([]uint32, len(descents))
+	for index, current := range descents {
+		numbers[index] = current.number
+	}
+	return numbers
+}
+
+// markAncestors marks the page of start, and those that lead to it.
+func (s *dirtySearch) markAncestors(start *descent) {
+	for ancestor := start; ancestor != nil; ancestor = ancestor.parent {
+		s.dirty.add(ancestor.number)
+	}
+}
+
 // locateTargets searches each tree for the key of each target, and marks the pages that lead to it as dirty.
 // It descends all trees together, a level at a time, and reads at most one leaf of each.
 func (s *dirtySearch) locateTargets(ctx context.Context, targets []*target) (err error) {
@@ -123,9 +138,7 @@ func (s *dirtySearch) removeLocated(level []*descent) []*descent {
 			if sought.isLocated = true; sought.hasOverflow {
 				s.owners.add(sought.number)
 			}
-			for ancestor := current; ancestor != nil; ancestor = ancestor.parent {
-				s.dirty.add(ancestor.number)
-			}
+			s.markAncestors(current)
 		}
 	}
 	return slices.DeleteFunc(level, func(current *descent) bool {
@@ -147,11 +160,7 @@ func (s *dirtySearch) descendLevel(ctx context.Context, level []*descent) (child
 	}
 	descend := func(descents []*descent) error {
 		for batch := range slices.Chunk(descents, s.getBatchSize()) {
-			numbers := make([]uint32, len(batch))
-			for index, current := range batch {
-				numbers[index] = current.number
-			}
-			images, err := s.to.readPages(ctx, numbers)
+			images, err := s.to.readPages(ctx, listPageNumbers(batch))
 			for _, current := range batch {
 				if err == nil {
 					children, hasChildren[current.tree], err = s.appendChildren(ctx, children, current, images[current.number])

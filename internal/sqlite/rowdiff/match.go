@@ -3,6 +3,7 @@ package rowdiff
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
@@ -22,6 +23,8 @@ type TablePair struct {
 	droppedColumns []int
 	// hasSameLayout is set if equal records are equal rows.
 	hasSameLayout bool
+	// leafDepths keeps frontier.leafDepth for later pages.
+	leafDepths [sideCount]atomic.Uint32
 }
 
 // GetLatest returns After, or else Before.

@@ -14,8 +14,11 @@ import (
 )
 
 const (
-	// initialWindowBytes doubles up to batchBytes, so that a short page of changes reads little ahead.
-	initialWindowBytes = 512 << 10
+	// The window of each frontier starts at a size that suits the number of changes that the caller wants. It doubles
+	// while memory is available.
+	minWindowBytes       = 512 << 10
+	maxWindowBytes       = 16 << 20
+	windowBytesPerChange = 256
 	// A batch has rows up to either limit, or one larger row.
 	maxBatchRowCount = 512
 	maxBatchRowBytes = 4 << 20
@@ -45,10 +48,11 @@ type rowPair struct {
 	cursor    Cursor
 }
 
-func (d *Diff) compareTable(ctx context.Context, start Cursor, memory *resource.Reservation, visit func(*Change, Cursor) bool) error {
-	m := &merger{diff: d, pair: d.tables[start.TableIndex], windowBytes: initialWindowBytes, memory: memory, visit: visit, cursor: start}
+func (d *Diff) compareTable(ctx context.Context, start Cursor, expectedCount int, memory *resource.Reservation, visit func(*Change, Cursor) bool) error {
+	m := &merger{diff: d, pair: d.tables[start.TableIndex], memory: memory, visit: visit, cursor: start}
+	m.windowBytes = min(max(expectedCount*windowBytesPerChange, minWindowBytes), batchBytes)
 	for side := range m.frontiers {
-		m.frontiers[side] = &frontier{state: d.states[side], table: m.pair.getSide(side), pending: map[uint32]bool{}}
+		m.frontiers[side] = &frontier{state: d.states[side], table: m.pair.getSide(side), pending: map[uint32]bool{}, leafDepth: &m.pair.leafDepths[side]}
 	}
 	if err := m.readStartKey(ctx); errors.Is(err, btree.ErrMalformed) {
 		return errInvalidCursor
@@ -155,15 +159,19 @@ func (m *merger) readAhead(ctx context.Context) error {
 			return err
 		}
 	}
-	if m.frontiers[fromSide].leafDepth+m.frontiers[toSide].leafDepth > 0 {
-		m.windowBytes = min(2*m.windowBytes, batchBytes)
+	// Only a window that was filled with pages to read is too small.
+	if readBytes := max(len(images[fromSide]), len(images[toSide])) * m.diff.getPageSize(); readBytes >= m.windowBytes/2 {
+		formerBytes := m.windowBytes
+		if m.windowBytes = min(2*formerBytes, maxWindowBytes); m.reserveMemory() != nil {
+			m.windowBytes = formerBytes
+		}
 	}
 	return nil
 }
 
 // reserveMemory covers the pages and items of both frontiers, and the payloads and values of the batch.
 func (m *merger) reserveMemory() error {
-	return m.memory.Resize(int64(2*sideCount*m.windowBytes + 3*m.batchRowBytes))
+	return m.memory.Resize(int64(sideCount*(m.windowBytes+min(m.windowBytes, batchBytes)) + 3*m.batchRowBytes))
 }
 
 // matchHeads passes the cell with the lowest key in each frontier that has it, and adds the pair to the batch.

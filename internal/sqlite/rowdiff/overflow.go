@@ -5,13 +5,12 @@ import (
 	"slices"
 	"sync"
 
-	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/format/btree"
 )
 
-// searchRadiusBytes has the distances from an overflow page within which its cell is sought, before all rows are compared.
+// The cell of an overflow page is sought within each of these distances, before the tables are scanned.
 // SQLite allocates a chain and its leaf at about the same time, so they are close unless it reuses free pages.
-var searchRadiusBytes = []int{256 << 10, 4 << 20}
+const minSearchRadiusBytes, maxSearchRadiusBytes = 256 << 10, 4 << 20
 
 // resolveSuspects finds the role of each suspect in the second state, by the cheapest evidence first. An UPDATE that
 // keeps the size of a row overwrites it in place, and may change no page but one of its chain.
@@ -22,12 +21,16 @@ func (s *dirtySearch) resolveSuspects(ctx context.Context) error {
 		func() error { return s.followFreelist(ctx, true) },
 		func() error { return s.followNewOwners(ctx, followed) },
 	}
-	for _, radiusBytes := range searchRadiusBytes {
+	for _, radiusBytes := range []int{minSearchRadiusBytes, maxSearchRadiusBytes} {
 		steps = append(steps,
-			func() error { return s.locateOwnersNearby(ctx, uint32(radiusBytes/s.to.header.PageSize)) },
+			func() error { return s.locateOwnersNearby(ctx, radiusBytes) },
 			func() error { return s.followNewOwners(ctx, followed) })
 	}
-	for _, step := range append(steps, func() error { return s.followFreelist(ctx, false) }) {
+	steps = append(steps, func() error { return s.followFreelist(ctx, false) }, func() error { return s.scanTables(ctx) })
+	if s.options.onlyScans {
+		steps = steps[len(steps)-1:]
+	}
+	for _, step := range steps {
 		if s.suspects.count == 0 {
 			break
 		}
@@ -49,21 +52,8 @@ func (s *dirtySearch) followNewOwners(ctx context.Context, followed *pageSet) er
 	return s.followChains(ctx, owners, false)
 }
 
-// followChains marks the first page of each chain of owners that has a suspect. With onlyCandidates
-// it leaves a chain at the first page that no transaction has written.
+// followChains is followCells for the cells of owners.
 func (s *dirtySearch) followChains(ctx context.Context, owners *pageSet, onlyCandidates bool) error {
-	var mutex sync.Mutex
-	followChain := func(ctx context.Context, cell btree.Cell) error {
-		return s.to.visitChain(ctx, cell, func(number uint32, _ []byte) bool {
-			mutex.Lock()
-			defer mutex.Unlock()
-			if s.suspects.contains(number) {
-				s.suspects.remove(number)
-				s.dirty.add(cell.OverflowPage)
-			}
-			return s.suspects.count > 0 && (!onlyCandidates || s.candidates.contains(number))
-		})
-	}
 	for batch := range owners.splitIntoBatches(s.getBatchSize()) {
 		if s.suspects.count == 0 {
 			break
@@ -77,11 +67,28 @@ func (s *dirtySearch) followChains(ctx context.Context, owners *pageSet, onlyCan
 			cells = slices.AppendSeq(cells, s.to.newTarget(number, images[number]).visitOverflowCells)
 		}
 		cells = slices.DeleteFunc(cells, func(cell btree.Cell) bool { return onlyCandidates && !s.candidates.contains(cell.OverflowPage) })
-		if err := parallel.ForEach(ctx, cells, chainConcurrency, followChain); err != nil {
+		if err := s.followCells(ctx, cells, onlyCandidates); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// followCells marks the first page of each chain of cells that has a suspect. With onlyCandidates
+// it leaves a chain at the first page that no transaction has written.
+func (s *dirtySearch) followCells(ctx context.Context, cells []btree.Cell, onlyCandidates bool) error {
+	var mutex sync.Mutex
+	return forEachChain(ctx, cells, func(cell btree.Cell) int { return cell.PayloadSize }, func(ctx context.Context, cell btree.Cell) error {
+		return s.to.visitChain(ctx, cell, func(number uint32, _ []byte) bool {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if s.suspects.contains(number) {
+				s.suspects.remove(number)
+				s.dirty.add(cell.OverflowPage)
+			}
+			return s.suspects.count > 0 && (!onlyCandidates || s.candidates.contains(number))
+		})
+	})
 }
 
 func (t *target) visitOverflowCells(visit func(btree.Cell) bool) {
@@ -114,14 +121,19 @@ func (s *dirtySearch) followFreelist(ctx context.Context, onlyCandidates bool) e
 	return nil
 }
 
-// locateOwnersNearby locates the pages within radius pages of a suspect that have a cell with an overflow chain.
-func (s *dirtySearch) locateOwnersNearby(ctx context.Context, radius uint32) error {
-	nearby, nextPage := newPageSet(s.to.pageCount), uint32(1)
+func (s *dirtySearch) listPagesNearSuspects(radiusBytes int) *pageSet {
+	nearby, nextPage, radius := newPageSet(s.to.pageCount), uint32(1), uint32(radiusBytes/s.to.header.PageSize)
 	for suspect := range s.suspects.visitPages {
 		for nextPage = max(nextPage, suspect-min(suspect, radius)); nextPage <= min(suspect+radius, s.to.pageCount); nextPage++ {
 			nearby.add(nextPage)
 		}
 	}
+	return nearby
+}
+
+// locateOwnersNearby locates the pages near a suspect that have a cell with an overflow chain.
+func (s *dirtySearch) locateOwnersNearby(ctx context.Context, radiusBytes int) error {
+	nearby := s.listPagesNearSuspects(radiusBytes)
 	if nearby.count > max(minStreamedBytes/s.to.header.PageSize, int(s.to.pageCount/4)) {
 		return nil
 	}

@@ -74,7 +74,7 @@ func (b *pageBuilder) addChanges(ctx context.Context, d *Diff) (next *Cursor, _ 
 	start, deadline := *cmp.Or(b.request.Start, &Cursor{}), time.Now().Add(maxPageDuration)
 	previous := start
 	var addError error
-	err := d.VisitChanges(ctx, start, func(change *Change, cursor Cursor) bool {
+	err := d.VisitChanges(ctx, start, b.request.Limit, func(change *Change, cursor Cursor) bool {
 		// A full page continues to the next change, so that the last page has no cursor.
 		if change != nil && (b.changeCount >= b.request.Limit || b.sizeBytes >= maxPageBytes) {
 			next = &previous

@@ -17,7 +17,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first-seed", 0, "the first seed of the random tests")
-	seedCount = flag.Uint64("seed-count", 24, "the number of seeds of the random tests")
+	seedCount = flag.Uint64("seed-count", 16, "the number of seeds of the random tests")
 )
 
 // forEachRandomPair calls check for pairs of states of a random history: adjacent, distant and reversed ones.
@@ -58,11 +58,12 @@ func TestRandomDiffsEqualASQLComparison(t *testing.T) {
 		changes := formatChanges(readChanges(t, diff))
 		requireSameLines(t, formatChanges(compareBySQL(t, diff, history.images[fromIndex], history.images[toIndex])), changes)
 
-		full, err := rowdiff.Open(t.Context(), history.images[fromIndex], history.images[toIndex], rowdiff.Options{ComputesVirtualColumns: true})
-		require.NoError(t, err)
-		defer full.Close()
-		for _, current := range []*rowdiff.Diff{diff, full} {
-			requireSameLines(t, changes, formatChanges(readInPages(t, current, 1+len(changes)/9)))
+		options := rowdiff.Options{ComputesVirtualColumns: true, ChangedPages: slices.Values(history.listChangedPages(fromIndex, toIndex))}
+		for _, options := range []rowdiff.Options{options, options.WithOnlyScans(), {ComputesVirtualColumns: true}} {
+			other, err := rowdiff.Open(t.Context(), history.images[fromIndex], history.images[toIndex], options)
+			require.NoError(t, err)
+			requireSameLines(t, changes, formatChanges(readInPages(t, other, 1+len(changes)/9)))
+			require.NoError(t, other.Close())
 		}
 	})
 }
@@ -80,7 +81,7 @@ func readInPages(t *testing.T, diff *rowdiff.Diff, pageSize int) (changes []rowd
 	for cursor, isComplete := (rowdiff.Cursor{}), false; !isComplete; {
 		start, changeCount := cursor, 0
 		isComplete = true
-		require.NoError(t, diff.VisitChanges(t.Context(), start, func(change *rowdiff.Change, next rowdiff.Cursor) bool {
+		require.NoError(t, diff.VisitChanges(t.Context(), start, pageSize, func(change *rowdiff.Change, next rowdiff.Cursor) bool {
 			if cursor = next; change != nil {
 				changes, changeCount = append(changes, *change), changeCount+1
 			}

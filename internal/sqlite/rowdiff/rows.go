@@ -13,9 +13,6 @@ import (
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 )
 
-// chainConcurrency is the number of overflow chains that are read at once.
-const chainConcurrency = 32
-
 // AreValuesEqual reports whether a and b have the same type and the same bytes.
 func AreValuesEqual(a, b engine.Value) bool {
 	switch {
@@ -83,7 +80,7 @@ func (m *merger) readChains(ctx context.Context) error {
 			}
 		}
 	}
-	return parallel.ForEach(ctx, cells, chainConcurrency, func(ctx context.Context, cell incompleteCell) error {
+	return forEachChain(ctx, cells, func(cell incompleteCell) int { return cell.PayloadSize }, func(ctx context.Context, cell incompleteCell) error {
 		payload := append(make([]byte, 0, cell.PayloadSize), cell.Local...)
 		err := cell.state.visitChain(ctx, *cell.Cell, func(_ uint32, content []byte) bool {
 			payload = append(payload, content[:min(len(content), cell.PayloadSize-len(payload))]...)

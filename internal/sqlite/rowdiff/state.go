@@ -138,6 +138,22 @@ func (s *state) visitChain(ctx context.Context, cell btree.Cell, visit func(numb
 	return nil
 }
 
+// forEachChain calls read for as many cells at once as the buffers of visitChain allow.
+func forEachChain[Cell any](ctx context.Context, cells []Cell, getPayloadSize func(Cell) int, read func(context.Context, Cell) error) error {
+	const capacityBytes = 2 * batchBytes
+	window := parallel.Window[Cell]{Capacity: capacityBytes, Weigh: func(cell Cell) int {
+		return min(max(getPayloadSize(cell), capacityBytes/readConcurrency), 2*maxRunBytes)
+	}}
+	for _, err := range parallel.Map(ctx, parallel.FromSlice(cells), window, func(ctx context.Context, cell Cell) (struct{}, error) {
+		return struct{}{}, read(ctx, cell)
+	}) {
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // readValues returns up to count leading values of cell. It reads only the overflow pages that hold them.
 func (s *state) readValues(ctx context.Context, cell btree.Cell, count int) ([]btree.Value, error) {
 	record := cell.Local
