@@ -36,6 +36,7 @@ Reviews and runs: [Large tenants: 60 GB, VACUUM, moves and bulk segments](large-
 - [Clock checks on the commit path](clock-checks-on-the-commit-path.md)
 - [What an import checks](import-checks.md)
 - [Paths, URLs and secrets: refuse, do not expand](configuration-literals.md)
+- [The commit log](commit-log.md)
 - [Console](console.md)
 
 Reviews and runs: [Review of imports, configuration, SQL replies and store errors](review-input.md); [Operations trial](operations-trial.md).

@@ -15,7 +15,6 @@ import (
 )
 
 const (
-	commitPageSize   = 1000
 	commitLineFormat = "%-10v  %-30s  %6s  %s\n"
 	// commitTimeFormat has a fixed width, and every digit that a point needs to select the commit.
 	commitTimeFormat = "2006-01-02T15:04:05.000000000Z"
@@ -79,7 +78,7 @@ func listCommits(
 ) (commandOutput, error) {
 	var whole adminapi.CommitList
 	for commitCount, isFirst := 0, true; isFirst || whole.NextCursor != "" && (limit == 0 || commitCount < limit); isFirst = false {
-		pageSize := commitPageSize
+		pageSize := adminapi.MaxCommitLimit
 		if limit > 0 {
 			pageSize = min(pageSize, limit-commitCount)
 		}

@@ -79,7 +79,7 @@ func TestCommitLogListsInPlaceRestoresWhateverTheFilter(t *testing.T) {
 		f.insertRows(1)
 		f.rewindToTxid(switchedTxid)
 		query := adminapi.CommitQuery{Table: "bulk", MinRows: 400}
-		require.Equal(f.t, []string{"0 uncounted import", "3 schema bulk bulk 400/0/0", "5 bulk 0/400/0", "7 uncounted rewind", "9 uncounted"},
+		require.Equal(f.t, []string{"0 uncounted import", "3 schema bulk bulk 400/0/0", "5 bulk 0/400/0", "7 uncounted rewind", "9 uncounted rewind"},
 			f.readCommitLog(f.admin, name, query))
 	})
 }

@@ -11,6 +11,8 @@ import (
 const (
 	// maxExtentBlockCount is the number of one layer's table blocks after which a page of commits ends.
 	maxExtentBlockCount = 64
+	// maxExtentRecordCount is the same limit for commits in txid order, which are read with their patches.
+	maxExtentRecordCount = 100_000
 	// maxBlockBatchSize bounds the table blocks of one layer that are in memory at once.
 	maxBlockBatchSize = 4
 	// maxDecisionCount bounds the filter's results that findings remember.
@@ -23,10 +25,11 @@ type findings struct {
 	commits []Commit
 	lost    []chain.Range
 	// nextTxid is the first txid that was not examined.
-	nextTxid  chain.Txid
-	isPartial bool
-	readCount int
-	decisions map[string]bool
+	nextTxid     chain.Txid
+	isPartial    bool
+	readCount    int
+	summaryBytes int
+	decisions    map[string]bool
 }
 
 func newFindings(query CommitQuery) *findings {
@@ -45,16 +48,29 @@ func (f *findings) examineCommit(commit Commit) (hasSpace bool) {
 		}
 	}
 	if isMatch {
-		f.commits = append(f.commits, commit)
+		f.commits, f.summaryBytes = append(f.commits, commit), f.summaryBytes+len(commit.Summary.Changes)
 	}
-	f.isPartial = len(f.commits) >= f.query.Limit
+	f.isPartial = f.query.isPageFull(len(f.commits), f.summaryBytes)
 	return !f.isPartial
 }
 
 func (f *findings) examineRecords(records chain.Records) error {
+	commitCount := 0
 	for record, err := range records {
-		if err != nil || record.Final && !f.examineCommit(Commit{Txid: record.Txid, Time: record.Time, Summary: record.Summary}) {
+		switch {
+		case err != nil:
 			return err
+		case !record.Final:
+			continue
+		case record.Time > f.query.ToTime:
+			f.nextTxid = f.query.ToTxid + 1
+			return nil
+		case !f.examineCommit(Commit{Txid: record.Txid, Time: record.Time, Summary: record.Summary}):
+			return nil
+		}
+		if commitCount++; commitCount == maxExtentRecordCount {
+			f.isPartial = true
+			return nil
 		}
 	}
 	return nil

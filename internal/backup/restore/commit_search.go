@@ -16,6 +16,8 @@ import (
 const (
 	// maxSearchReadCount is the number of indexes, blocks and pieces after which a page of commits ends.
 	maxSearchReadCount = 1024
+	// maxPageSummaryBytes ends a page of commits that each change many tables.
+	maxPageSummaryBytes = 1 << 20
 	// maxSearchBatchSize bounds the extents that are read at once. A search starts with one, since that often fills its page.
 	maxSearchBatchSize = 32
 )
@@ -50,8 +52,9 @@ type CommitPage struct {
 	// Lost lists the examined txids whose commits the backup lacks. It has no times.
 	Lost []chain.Range
 	// NextTxid is the first txid that has not been examined.
-	NextTxid  chain.Txid
-	readCount int
+	NextTxid     chain.Txid
+	readCount    int
+	summaryBytes int
 }
 
 // NewCommitPage returns an empty page.
@@ -64,7 +67,13 @@ func (p *CommitPage) IsComplete() bool { return p.NextTxid > p.Query.ToTxid }
 
 // IsFinished reports whether the page takes no further commit.
 func (p *CommitPage) IsFinished() bool {
-	return p.IsComplete() || len(p.Commits) >= p.Query.Limit || p.readCount >= maxSearchReadCount
+	return p.IsComplete() || p.isFull() || p.readCount >= maxSearchReadCount
+}
+
+func (p *CommitPage) isFull() bool { return p.Query.isPageFull(len(p.Commits), p.summaryBytes) }
+
+func (q CommitQuery) isPageFull(commitCount, summaryBytes int) bool {
+	return commitCount >= q.Limit || summaryBytes >= maxPageSummaryBytes
 }
 
 // AddRecords examines records, which start at NextTxid, until the page is finished.
@@ -78,8 +87,8 @@ func (p *CommitPage) AddRecords(records chain.Records) error {
 // addFindings appends those of the extent that starts at NextTxid.
 func (p *CommitPage) addFindings(found *findings, sourceName string) {
 	for _, commit := range found.commits {
-		commit.SourceName = sourceName
-		if p.Commits, p.NextTxid = append(p.Commits, commit), commit.Txid+1; len(p.Commits) >= p.Query.Limit {
+		commit.SourceName, p.summaryBytes = sourceName, p.summaryBytes+len(commit.Summary.Changes)
+		if p.Commits, p.NextTxid = append(p.Commits, commit), commit.Txid+1; p.isFull() {
 			return
 		}
 	}

@@ -181,3 +181,26 @@ func TestSearchStartsAtTheRetentionHorizon(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, f.findTxidAt(f.manifest.Horizon.Time)+1, found.Commits[0].Txid)
 }
+
+func TestPageEndsWithinALongLog(t *testing.T) {
+	readRecords := func(yield func(chain.Record, error) bool) {
+		record := chain.Record{Final: true, Summary: encodeUpdate("common", 1, false)}
+		for record.Txid = 1; yield(record, nil); record.Txid++ {
+			record.Time++
+		}
+	}
+	query := newFullQuery(commitlog.Filter{Table: "rare"})
+	page := NewCommitPage(query)
+	require.NoError(t, page.AddRecords(readRecords))
+	require.EqualValues(t, maxExtentRecordCount+1, page.NextTxid)
+
+	page = NewCommitPage(newFullQuery(commitlog.Filter{}))
+	page.Query.Limit = math.MaxInt
+	require.NoError(t, page.AddRecords(readRecords))
+	require.Less(t, len(page.Commits), maxExtentRecordCount, "the size of the summaries ends the page")
+
+	query.ToTime = 50
+	page = NewCommitPage(query)
+	require.NoError(t, page.AddRecords(readRecords))
+	require.True(t, page.IsComplete())
+}

@@ -6,6 +6,9 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 )
 
+// MaxCommitLimit is the highest number of commits in a CommitList.
+const MaxCommitLimit = 10_000
+
 // CommitQuery has the parameters of the commit log. Its ranges are inclusive, and its conditions must all hold.
 type CommitQuery struct {
 	FromTxid, ToTxid *chain.Txid

@@ -11,6 +11,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/action"
 	"bilberry.dev/bilberry/internal/format/commitlog"
+	"bilberry.dev/bilberry/internal/format/manifest"
 )
 
 // SearchCommits returns one page of the commit log, which reaches the last acknowledged commit.
@@ -68,6 +69,8 @@ func describeCommit(commit restore.Commit) adminapi.Commit {
 	}
 	if isKnown {
 		result.SchemaChanged, result.PageCount = &changes.IsSchemaChanged, &commit.Summary.PageCount
+	} else if commit.Summary.Changes == commitlog.RestoreChanges {
+		result.Origin, result.PageCount = manifest.ReasonRewind, &commit.Summary.PageCount
 	}
 	for _, table := range changes.Tables {
 		if table.GetTotal() > 0 {

@@ -17,6 +17,7 @@ import (
 	"bilberry.dev/bilberry/internal/control/action"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/control/transfer"
+	"bilberry.dev/bilberry/internal/format/commitlog"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 	"bilberry.dev/bilberry/internal/store/catalog"
@@ -330,6 +331,9 @@ func (r *restoration) overwriteDatabase(ctx context.Context) (lifecycle.Event, e
 	defer r.close()
 	ownership := r.tenant.GetOwnership()
 	ownership.RecordStart(r.undoTxid)
+	if r.tenant.host.isUpgraded() {
+		r.replacement.SetChanges(commitlog.RestoreChanges)
+	}
 	switch after, err := r.replacement.Commit(ctx); {
 	case errors.Is(err, pagestore.ErrClosed):
 		return action.ClassifyError(action.MarkOutcomeUnknown(err))

@@ -15,6 +15,9 @@ const (
 	rowCountsFlag
 )
 
+// RestoreChanges replaces the encoded Changes of an in-place restore, of which DecodeChanges knows nothing.
+const RestoreChanges = "\x04"
+
 // RowCounts is the number of row operations of each kind.
 type RowCounts struct{ Inserted, Updated, Deleted uint64 }
 

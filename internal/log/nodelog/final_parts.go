@@ -1,8 +1,13 @@
 package nodelog
 
-import "bilberry.dev/bilberry/internal/base/chain"
+import (
+	"fmt"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+)
 
 // ReadFinalParts is ReadRecords for the Final part of each transaction. It does not read the other parts.
+// An error drops no record, since the backup may still need it.
 func (t *TenantLog) ReadFinalParts(after, through chain.Txid) (records chain.Records, ok bool) {
 	if !t.holdsRange(after, through) {
 		return nil, false
@@ -11,7 +16,7 @@ func (t *TenantLog) ReadFinalParts(after, through chain.Txid) (records chain.Rec
 		cursor := recordCursor{tenant: t, txid: after + 1, through: through}
 		for cursor.txid <= through {
 			if err := cursor.readNext(); err != nil {
-				yield(chain.Record{}, t.handleReadError(cursor.txid, err))
+				yield(chain.Record{}, fmt.Errorf("read txid %d of tenant %s from the local log: %w", cursor.txid, t.id, err))
 				return
 			}
 			if !cursor.entry.Record.Final {

@@ -38,7 +38,7 @@ func serveCommitLog(c *gateway.Call, tenant Tenant) error {
 func parseCommitQuery(c *gateway.Call) (query restore.CommitQuery, err error) {
 	query.ToTxid, query.ToTime, query.Filter.Table = math.MaxInt64, math.MaxInt64, c.Query.Get("table")
 	var cursor chain.Txid
-	limit, limitErr := c.GetLimitParameter()
+	limit, limitErr := c.GetLimitParameterUpTo(adminapi.MaxCommitLimit)
 	isSchemaChanged, schemaErr := c.GetBoolParameter("schema_changed")
 	skipsUncounted, skipErr := c.GetBoolParameter("skip_uncounted")
 	query.Limit, query.Filter.SkipsUncounted = limit, skipsUncounted

@@ -121,7 +121,7 @@ paths:
         - {name: min_rows, in: query, description: "The lowest sum of the row counts, of table if that is given.", schema: {type: integer, format: int64, minimum: 0}}
         - {name: skip_uncounted, in: query, description: "Leaves out the commits without row counts, which otherwise pass each filter that they cannot decide.", schema: {type: boolean}}
         - {$ref: "#/components/parameters/cursor"}
-        - {$ref: "#/components/parameters/limit"}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
       responses:
         "200": {description: One page., content: {application/json: {schema: {$ref: "#/components/schemas/CommitList"}}}}
         default: *error

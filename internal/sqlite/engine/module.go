@@ -12,6 +12,7 @@ type sqliteModule interface {
 	Slice() *[]byte
 	X__stack_pointer() *int32
 	X__indirect_function_table() *[]any
+	Xsqlite3_preupdate_blobwrite(handle int32) int32
 	Xsqlite3_value_type(value int32) int32
 	Xsqlite3_value_text(value int32) int32
 	Xsqlite3_malloc(byteCount int32) int32

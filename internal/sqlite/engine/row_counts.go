@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"reflect"
 	"strconv"
 	"strings"
@@ -21,6 +22,7 @@ import (
 // The offsets of fields in the structs of the 32-bit SQLite build.
 const (
 	runningStatementsField = 208 // sqlite3.nVdbeExec
+	rowHookField           = 276 // sqlite3.xPreUpdateCallback
 	errorActionField       = 148 // Vdbe.errorAction
 	statementFlagsField    = 152 // the bit fields of Vdbe
 
@@ -28,11 +30,14 @@ const (
 	statementJournalFlag = 32 // Vdbe.usesStmtJournal
 )
 
+type rowHook = func(context, handle, operation, schema, table int32, oldRowID, newRowID int64)
+
 // rowCounter is what a connection needs to describe its commits.
 type rowCounter struct {
 	tally rowTally
-	// hook is nil if the database writes no summaries.
-	hook        func(sqlite3.PreUpdateData)
+	// module is nil if the database writes no summaries.
+	module      sqliteModule
+	lastTable   string // saves the copy of a name for each row
 	isHookSet   bool
 	handle      uint32
 	virtualRows virtualRowCounter
@@ -53,8 +58,17 @@ func (c *connection) configureRowCounts() error {
 	if c.database.options.WritesSummaries == nil {
 		return nil
 	}
-	c.rows.hook, c.rows.handle, c.files.main.takeChanges = c.countRow, uint32(getHandle(c.sqlite)), c.takeChanges
-	return c.observeVirtualTables()
+	module, err := getModule(c.sqlite)
+	if err != nil {
+		return err
+	}
+	c.rows.module, c.rows.handle, c.files.main.takeChanges = module, uint32(getHandle(c.sqlite)), c.takeChanges
+	table := functionTable{functions: *module.X__indirect_function_table(), isWrapped: map[uint32]bool{}}
+	// The binding's hook copies two names for each row, so countRow replaces it.
+	c.setRowHook(true)
+	defer c.setRowHook(false)
+	return errors.Join(c.observeVirtualTables(table),
+		wrapMethod(table, c.getHeap().readPointer(c.rows.handle+rowHookField), func(rowHook) rowHook { return c.countRow }))
 }
 
 func (c *connection) getHeap() sqliteHeap { return *c.files.watchdog.heap }
@@ -69,38 +83,47 @@ func (c *connection) setRowHook(isSet bool) {
 		return
 	}
 	if c.rows.isHookSet = isSet; isSet {
-		c.sqlite.PreUpdateHook(c.rows.hook)
+		c.sqlite.PreUpdateHook(func(sqlite3.PreUpdateData) {})
 	} else {
 		c.sqlite.PreUpdateHook(nil)
 	}
 }
 
-func (c *connection) countRow(row sqlite3.PreUpdateData) {
+// countRow is the pre-update hook. schema and table are the addresses of names.
+func (c *connection) countRow(_, handle, operation, schema, table int32, _, _ int64) {
+	heap, action := c.getHeap(), sqlite3.AuthorizerActionCode(operation)
+	if !heap.hasText(uint32(table), c.rows.lastTable) {
+		c.rows.lastTable = heap.readText(uint32(table))
+	}
 	if c.countRunningStatements() > 1 {
-		c.rows.virtualRows.countShadowRow(row)
+		c.rows.virtualRows.countShadowRow(c.rows.lastTable, action)
 		return
 	}
-	if row.Schema != "main" {
+	change := commitlog.Table{Name: c.rows.lastTable}
+	switch {
+	case !heap.hasText(uint32(schema), "main"):
 		return
-	}
-	change := commitlog.Table{Name: row.Table}
-	switch row.Op {
-	case sqlite3.AUTH_INSERT:
+	case action == sqlite3.AUTH_INSERT:
 		change.Inserted = 1
-	case sqlite3.AUTH_UPDATE:
+	case action == sqlite3.AUTH_UPDATE:
 		change.Updated = 1
+	case c.rows.module.Xsqlite3_preupdate_blobwrite(handle) >= 0:
+		return // FTS5 writes a shadow table in place, without a statement.
 	default:
-		if row.BlobWrite() >= 0 {
-			return // FTS5 writes a shadow table in place, without a statement.
-		}
 		change.Deleted = 1
 	}
 	c.rows.tally.addChange(change)
 }
 
+// hasText reports whether the C string at address is text.
+func (h sqliteHeap) hasText(address uint32, text string) bool {
+	end := int(address) + len(text)
+	return end < len(h) && h[end] == 0 && string(h[address:end]) == text
+}
+
 // recordCountedAction receives the authorizer's arguments for the current statement.
 func (c *connection) recordCountedAction(action sqlite3.AuthorizerActionCode, first, second, schema, trigger string) {
-	if c.rows.hook == nil || c.countRunningStatements() > 0 {
+	if c.rows.module == nil || c.countRunningStatements() > 0 {
 		return
 	}
 	actions := &c.current.countedActions
@@ -161,7 +184,7 @@ func isCreateAs(sql string) bool {
 func (e *execution) runCounted() error {
 	c := e.session.connection
 	statement, tally := c.current, &c.rows.tally
-	if c.rows.hook == nil {
+	if c.rows.module == nil {
 		return c.run(e.output)
 	}
 	createsRows := statement.keyword == keywordSchema && statement.createdTable != nil && isCreateAs(e.statement.SQL)

@@ -94,7 +94,15 @@ func (d auditedDatabase) runStatement(sql string) error {
 	if err := d.stock.Exec(sql); err != nil {
 		return err
 	}
-	after := d.readDefinitions()
+	after, isRename := d.readDefinitions(), strings.Contains(sql, " RENAME TO ")
+	if words := strings.Fields(sql); isRename {
+		// The audit's triggers have the former name. A foreign key that follows the table is no change of its child.
+		for _, operation := range []string{"INSERT", "UPDATE", "DELETE"} {
+			d.execute("DROP TRIGGER temp.audit_%s_%s", words[2], operation)
+		}
+		d.auditTable(words[5])
+		before, after = map[string]string{words[2]: sql}, map[string]string{words[5]: sql}
+	}
 	for _, table := range slices.Concat(slices.Collect(maps.Keys(before)), slices.Collect(maps.Keys(after))) {
 		if before[table] == after[table] {
 			continue
@@ -201,11 +209,16 @@ func TestSummariesEqualAnSQLCount(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			var statements []string
-			if seed%4 == 0 {
+			switch seed % 4 {
+			case 0:
 				for generator := sqlgen.New(seed); len(statements) < 400; {
 					statements = append(statements, generator.NextTransaction()...)
 				}
-			} else {
+			case 1:
+				for generator := sqlgen.NewRich(seed, sqlgen.RichOptions{OmitsVirtualTables: true}); len(statements) < 400; {
+					statements = append(statements, generator.NextTransaction()...)
+				}
+			default:
 				generator := relationalGenerator{rand.New(rand.NewPCG(seed, 0))}
 				for statements = generator.buildSchema(); len(statements) < 1500; {
 					statements = append(statements, generator.buildStatement())

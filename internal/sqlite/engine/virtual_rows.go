@@ -49,12 +49,12 @@ type keyTableChange struct {
 	growth    int64
 }
 
-func (v *virtualRowCounter) countShadowRow(row sqlite3.PreUpdateData) {
+func (v *virtualRowCounter) countShadowRow(table string, action sqlite3.AuthorizerActionCode) {
 	for index, suffix := range keyTableSuffixes {
-		if change := &v.keyTables[index]; strings.HasSuffix(row.Table, suffix) {
-			if change.isWritten = true; row.Op == sqlite3.AUTH_INSERT {
+		if change := &v.keyTables[index]; strings.HasSuffix(table, suffix) {
+			if change.isWritten = true; action == sqlite3.AUTH_INSERT {
 				change.growth++
-			} else if row.Op == sqlite3.AUTH_DELETE {
+			} else if action == sqlite3.AUTH_DELETE {
 				change.growth--
 			}
 		}
@@ -84,7 +84,7 @@ type functionTable struct {
 func wrapMethod[Method any](table functionTable, pointer uint32, wrap func(Method) Method) error {
 	method, ok := table.functions[pointer].(Method)
 	if !ok {
-		return fmt.Errorf("a virtual table method has type %T, expected %T", table.functions[pointer], method)
+		return fmt.Errorf("function pointer %d has type %T, expected %T", pointer, table.functions[pointer], method)
 	}
 	if !table.isWrapped[pointer] {
 		table.functions[pointer], table.isWrapped[pointer] = wrap(method), true
@@ -92,13 +92,9 @@ func wrapMethod[Method any](table functionTable, pointer uint32, wrap func(Metho
 	return nil
 }
 
-func (c *connection) observeVirtualTables() error {
-	module, err := getModule(c.sqlite)
-	if err != nil {
-		return err
-	}
+func (c *connection) observeVirtualTables(table functionTable) (err error) {
 	c.rows.virtualRows.names = map[int32]string{}
-	heap, table := c.getHeap(), functionTable{functions: *module.X__indirect_function_table(), isWrapped: map[uint32]bool{}}
+	heap := c.getHeap()
 	for element := heap.readPointer(c.rows.handle + firstModuleField); element != 0; element = heap.readPointer(element + nextElementField) {
 		registered := heap.readPointer(element + elementDataField)
 		methods := heap.readPointer(registered + methodsField)
@@ -112,7 +108,7 @@ func (c *connection) observeVirtualTables() error {
 			wrapMethod(table, heap.readPointer(methods+disconnectField), c.wrapDisconnect),
 			wrapMethod(table, heap.readPointer(methods+destroyField), c.wrapDisconnect),
 			wrapMethod(table, heap.readPointer(methods+updateField), func(update updateMethod) updateMethod {
-				return c.wrapUpdate(module, update, hasCommands)
+				return c.wrapUpdate(update, hasCommands)
 			}))
 	}
 	return err
@@ -140,7 +136,8 @@ func (c *connection) wrapDisconnect(disconnect disconnectMethod) disconnectMetho
 }
 
 // wrapUpdate counts each successful call. With hasCommands, the last argument but one is that of an FTS5 command.
-func (c *connection) wrapUpdate(module sqliteModule, update updateMethod, hasCommands bool) updateMethod {
+func (c *connection) wrapUpdate(update updateMethod, hasCommands bool) updateMethod {
+	module := c.rows.module
 	return func(table, argumentCount, arguments, rowIDOutput int32) int32 {
 		virtualRows := &c.rows.virtualRows
 		clear(virtualRows.keyTables[:])

@@ -31,6 +31,9 @@ type Replacement struct {
 	transaction *Transaction // nil before Begin
 }
 
+// SetChanges is Transaction.SetChanges. It requires the write lock.
+func (r *Replacement) SetChanges(changes string) { r.transaction.SetChanges(changes) }
+
 // PrepareReplacement stages the pages in which target differs from v. Of the pages that both have, it compares
 // only candidates, which may be in any order, or all if that is nil. The caller closes the result.
 func (v *View) PrepareReplacement(
