@@ -26,6 +26,7 @@ import (
 	"bilberry.dev/bilberry/internal/testsupport/stocksqlite"
 	"bilberry.dev/bilberry/internal/tools/devcluster"
 	"bilberry.dev/bilberry/internal/tools/devcluster/clustertest"
+	"bilberry.dev/bilberry/internal/tools/emulator"
 )
 
 var cutoverMegabytes = flag.Int("cutover-mb", 0, "the size of the database in TestCutoverPause, which 0 skips")
@@ -404,7 +405,13 @@ func TestCutoverPause(t *testing.T) {
 	if *cutoverMegabytes == 0 {
 		t.Skip("-cutover-mb is not set")
 	}
-	f := startFixture(t, 3)
+	// A standby is not on the path of a commit, and would take the database's disk space once more.
+	settings := map[string]string{"standby_size_bytes": "0", "standby_commit_rate": "0"}
+	cluster := clustertest.Start(t, devcluster.Options{NodeCount: 3, StoreProfile: emulator.ProfileS3, Settings: settings})
+	f := &fixture{
+		Cluster: cluster, t: t, admin: client.New(cluster.Nodes[0].URL, cluster.Info.AdminToken, client.Options{}),
+		directory: t.TempDir(), spoolDirectory: t.TempDir(),
+	}
 	d := f.createDatabase("shop", stocksqlite.Python, 4096)
 	d.writer.Run("CREATE TABLE bulk (id INTEGER PRIMARY KEY, value)", "PRAGMA synchronous=NORMAL")
 	for range *cutoverMegabytes / 10 {
