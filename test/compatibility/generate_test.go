@@ -36,7 +36,7 @@ var requiredFeatures = []string{
 	"seal with a tail", "bulk segment", "level 1", "level 2", "level 3", "layer", "fork", "restore", "deleted tenant",
 	"revoked token", "shared fork", "pin", "manifest_witness", "time_record", "uncertain times",
 	"cluster_record", "cluster_anchor", "pack with times", "index with times", "pack with announcements",
-	"dormant tenant", "dormant_entry",
+	"dormant tenant", "dormant_entry", "commit summaries",
 }
 
 type generator struct {
@@ -234,6 +234,7 @@ func listFeatures(report inspect.Report) []string {
 			for _, ref := range generation.Segments {
 				features = append(features, fmt.Sprint("level ", ref.Level))
 				addIf(ref.IsLayer(), "layer")
+				addIf(ref.Layer.Bounds != "", "commit summaries")
 			}
 		}
 	}
