@@ -197,6 +197,23 @@ func TestDroppedTableIsFoundAndRestoredAlone(t *testing.T) {
 	require.Equal(t, "5 100", f.queryValue("shop", countRows))
 }
 
+func TestRevertCanCompareOnlyCurrentValues(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.executeSQL("INSERT INTO orders VALUES (1, 'right')")
+	mistake := f.executeSQL("UPDATE orders SET payload = 'wrong'").Txid
+	f.executeSQL("UPDATE orders SET payload = 'other'")
+	f.executeSQL("UPDATE orders SET payload = 'wrong'")
+	b := f.openPage("#tenant=shop")
+	b.inspectCommit(mistake)
+	b.clickElement("#revert")
+	b.waitForText("#plan", "No row can be reverted")
+	b.clickElement("#values-only")
+	b.confirmPlan("Revert 1 row", "shop")
+	b.waitForText("#outcome", "orders: 1 updated")
+	require.Equal(t, "right", f.queryValue("shop", "SELECT payload FROM orders"))
+}
+
 func TestTableRestoreNamesItsOrphans(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)

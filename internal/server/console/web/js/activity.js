@@ -1,5 +1,5 @@
 // Counts commits per interval, from the txids that the interval's two ends resolve to.
-/** @import { Activity, Bucket, Interval, TenantStatus, TxidRange } from "./types.js" */
+/** @import { Activity, Bucket, Interval, TenantStatus, TxidInterval, TxidRange } from "./types.js" */
 import { hasErrorCode, resolvePoint } from "./api.js";
 
 const maxBucketCount = 80;
@@ -60,6 +60,15 @@ export class ActivityCounter {
     }
   }
 
+  /**
+   * Returns the txids of the commits in view. An end whose txid is unknown extends to that end of the history.
+   * @type {(status: TenantStatus, view: Interval, signal: AbortSignal) => Promise<TxidInterval>}
+   */
+  async findPeriod(status, view, signal) {
+    const [before, last] = await Promise.all([view.start, view.end].map((time) => this.#findTxid(status, time, signal)));
+    return { first: (Number.isNaN(before) ? getOldestTxid(status) : before) + 1, last: Number.isNaN(last) ? status.backup_txid : last };
+  }
+
   /** @type {(status: TenantStatus, view: Interval, signal: AbortSignal) => Promise<Activity>} */
   async loadActivity(status, view, signal) {
     if (this.#txidsByTime.size > maxCachedTxidCount) this.#txidsByTime.clear();
@@ -86,9 +95,6 @@ export class ActivityCounter {
 
     const getPartStart = (/** @type {number} */ part) => Math.round((part * bucketCount) / concurrency);
     const parts = await Promise.all(Array.from({ length: concurrency }, (_, part) => countCommits(getPartStart(part), getPartStart(part + 1))));
-    // A commit at an end whose txid is unknown may be any of the tenant's.
-    const [before, last] = await Promise.all([getTxid(0), getTxid(bucketCount)]);
-    const period = { first: (Number.isNaN(before) ? getOldestTxid(status) : before) + 1, last: Number.isNaN(last) ? status.backup_txid : last };
-    return { buckets: parts.flat(), bucketDuration, period };
+    return { buckets: parts.flat(), bucketDuration };
   }
 }

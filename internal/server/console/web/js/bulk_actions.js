@@ -134,9 +134,9 @@ async function runWithReceipt(title, tenants, run) {
   });
   isBusy = false;
   const failedCount = steps.filter((step) => step.hasFailed).length;
-  setChildren(outcome, failedCount > 0 && createNotice("bad", `It failed for ${formatQuantity(failedCount, "tenant")}`, "The receipt lists them first."),
+  setChildren(outcome, failedCount > 0 && createNotice("bad", `It failed for ${formatQuantity(failedCount, "tenant")}`, "The receipt starts with the failures."),
     createReceipt(`${title} ${formatCount(steps.length - failedCount)} of ${formatQuantity(steps.length, "tenant")}`,
-      new Map(steps.map((step) => [step.tenant.name, step.text]))));
+      steps.map((step) => [step.tenant.name, step.text])));
 }
 
 /** @type {(title: string, steps: Step[] | undefined, isUndo: boolean) => Promise<void>} */

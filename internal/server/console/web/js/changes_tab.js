@@ -89,7 +89,7 @@ export function createChangesTab(tenant, pageSignal, undo) {
         createElement("div", "row spread",
           createElement("h3", {}, isComplete
             ? `${formatQuantity(changes.length, "row")}${schemaChanges.length > 0 ? " and the schema" : ""} changed by ${formatInterval(interval)}`
-            : `Rows changed by ${formatInterval(interval)}, page ${cursors.length + 1}`),
+            : `Page ${cursors.length + 1} of the changes of ${formatInterval(interval)}`),
           createButton(`Revert ${interval.first === interval.last ? "this transaction" : "these transactions"}…`,
             { id: "revert", class: "primary writes" }, () => undo.revertCommits(interval, table))),
         schemaChanges.length > 0 && createSchemaTable(schemaChanges, (name) => undo.restoreTableAt(interval.first - 1, name)),

@@ -53,10 +53,10 @@ export function createStatistic(label, value, detail, tone) {
     createElement("dt", {}, label), createElement("dd", "value", value), createElement("dd", "muted", detail));
 }
 
-/** @param {Record<string, Child> | Map<string, Child>} fields values by label */
+/** @param {Record<string, Child> | [string, Child][]} fields values by label */
 export function createFields(fields) {
   return createElement("dl", "fields",
-    ...(fields instanceof Map ? [...fields] : Object.entries(fields)).flatMap(([label, value]) => [createElement("dt", {}, label), createElement("dd", {}, value)]));
+    ...(Array.isArray(fields) ? fields : Object.entries(fields)).flatMap(([label, value]) => [createElement("dt", {}, label), createElement("dd", {}, value)]));
 }
 
 /** @type {<Row>(rows: Row[], emptyText: string, columns: Column<Row>[]) => HTMLElement} */

@@ -29,10 +29,11 @@ export async function loadHighlights(tenant, interval, previous, signal) {
   const largeRowCount = kept?.largeRowCount ?? chooseLargeRowCount(await readNewestCommits(tenant, {}, interval, sampleSize, signal));
   /** @type {(filter: Record<string, string>, earlier?: Commit[]) => Promise<Commit[]>} */
   const findCommits = async (filter, earlier = []) =>
-    [...(await readNewestCommits(tenant, { ...filter, skip_uncounted: "true" }, searched, maxHighlightCount, signal)), ...earlier].slice(0, maxHighlightCount);
+    [...(await readNewestCommits(tenant, filter, searched, maxHighlightCount, signal)), ...earlier].slice(0, maxHighlightCount);
   const [schemaChanges, largeCommits, uncounted] = await Promise.all([
-    findCommits({ schema_changed: "true" }, kept?.schemaChanges),
-    findCommits({ min_rows: `${largeRowCount}` }, kept?.largeCommits),
+    // A commit without row counts may still be known to change the schema.
+    findCommits({ schema_changed: "true" }, kept?.schemaChanges).then((commits) => commits.filter((commit) => commit.schema_changed)),
+    findCommits({ min_rows: `${largeRowCount}`, skip_uncounted: "true" }, kept?.largeCommits),
     // Only commits without counts pass this filter.
     readOldestCommits(tenant, { min_rows: `${Number.MAX_SAFE_INTEGER}` }, searched, 1, signal),
   ]);

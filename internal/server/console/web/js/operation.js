@@ -21,6 +21,7 @@ import { sleep } from "./tasks.js";
  */
 
 const changeKinds = ["restore", "revert", "restore-table"];
+const dryRunTimeout = 3600_000;
 const maxFailedPollCount = 30;
 /** A sign-out removes every key of sessionStorage with this prefix. */
 export const recordKeyPrefix = "operations:";
@@ -95,13 +96,17 @@ export async function startOperation(tenant, kind, { body, checkPrecondition, ..
   }
 }
 
-/** @type {(operation: Operation, signal: AbortSignal, onUpdate: (operation: Operation) => void) => Promise<Operation>} */
-async function pollOperation(operation, signal, onUpdate) {
+/** @type {(tenant: TenantReference, operation: Operation, signal: AbortSignal, onProgress: (operation: Operation) => void) => Promise<Operation>} */
+export async function waitForOperation(tenant, operation, signal, onProgress) {
+  signal.throwIfAborted();
+  const attemptId = loadRecord(tenant)?.attemptId;
   for (let failedPollCount = 0; operation.state === "running";) {
+    onProgress(operation);
     try {
       // The console's kind is the last part of the call's path, which the node may spell differently.
       const polled = await callApi(`v1/operations/${encodeURIComponent(operation.id)}`, { query: { wait: "500ms" }, signal });
       operation = { ...operation, ...polled, kind: operation.kind };
+      updateOperation(tenant, attemptId, operation);
       failedPollCount = 0;
     } catch (error) {
       signal.throwIfAborted();
@@ -110,29 +115,16 @@ async function pollOperation(operation, signal, onUpdate) {
       }
       await sleep(1000);
     }
-    onUpdate(operation);
   }
   if (operation.error) throw new ApiError(operation.error);
   return operation;
 }
 
-/** @type {(tenant: TenantReference, started: Operation, signal: AbortSignal, onProgress: (operation: Operation) => void) => Promise<Operation>} */
-export async function waitForOperation(tenant, started, signal, onProgress) {
-  signal.throwIfAborted();
-  const attemptId = loadRecord(tenant)?.attemptId;
-  if (started.state === "running") onProgress(started);
-  return pollOperation(started, signal, (operation) => {
-    updateOperation(tenant, attemptId, operation);
-    if (operation.state === "running") onProgress(operation);
-  });
-}
-
 /**
- * Returns the result that the call would have. The tab keeps no record of it.
+ * Returns the result that the call would have. It is synchronous, so that the node stops its work when signal aborts.
  * @type {(tenant: TenantReference, kind: Operation["kind"], body: object, signal: AbortSignal) => Promise<any>}
  */
-export async function runDryRun(tenant, kind, body, signal) {
-  const reply = await callApi(`${getTenantPath(tenant.address)}/${kind}`,
-    { method: "POST", query: { expected_id: tenant.id }, body: { ...body, dry_run: true }, prefer: "respond-async", signal });
-  return reply.dry_run ? reply : (await pollOperation(reply, signal, () => {})).result;
+export function runDryRun(tenant, kind, body, signal) {
+  return callApi(`${getTenantPath(tenant.address)}/${kind}`,
+    { method: "POST", query: { expected_id: tenant.id }, body: { ...body, dry_run: true }, timeout: dryRunTimeout, signal });
 }

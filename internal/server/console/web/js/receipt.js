@@ -19,10 +19,10 @@ export function describeCommitExactly(commit) {
   return { ...fields, Committed: `${fields.Committed} (${commit.timestamp})` };
 }
 
-/** @type {(title: string, fields: Record<string, string | HTMLElement> | Map<string, string>, control?: Child) => HTMLElement} */
+/** @type {(title: string, fields: Record<string, string | HTMLElement> | [string, string][], control?: Child) => HTMLElement} */
 export function createReceipt(title, fields, control) {
   const list = createFields(fields);
-  const lines = (fields instanceof Map ? [...fields] : Object.entries(fields)).map(([label, value]) => `${label}: ${typeof value === "string" ? value : value.textContent}`);
+  const lines = (Array.isArray(fields) ? fields : Object.entries(fields)).map(([label, value]) => `${label}: ${typeof value === "string" ? value : value.textContent}`);
   const copyButton = createButton("Copy receipt", { id: "copy", "aria-live": "polite" }, async () => {
     try {
       await navigator.clipboard.writeText([title, ...lines].join("\n"));

@@ -33,7 +33,7 @@ export function createTablesTab(tenant, pageSignal, onBrowse, onRestore) {
             createButton("Show rows", { class: "small browse", "aria-label": `Show the rows of ${name}` }, () => onBrowse(name)),
             type !== "view" && createButton("Restore table…", { class: "small restore-table writes", "aria-label": `Restore the table ${name}` },
               () => onRestore(commit.txid, name))) },
-          { title: "Definition", render: ({ type, sql }) => createDisclosure(type === "virtual" ? "virtual table" : type, createElement("code", "long", sql)) },
+          { title: "Definition", render: ({ type, sql }) => createDisclosure(`SQL of the ${type === "virtual" ? "virtual table" : type}`, createElement("code", "long", sql)) },
         ]),
       ];
     }),

@@ -52,6 +52,7 @@ export class Timeline {
   #cursorTime;
   /** @type {number | undefined} */
   #dragStartX;
+  #hasReportedPeriod = false;
   #listener;
 
   /**
@@ -144,18 +145,22 @@ export class Timeline {
     if (!isAdvance) {
       this.#highlightTask.abort();
       this.#activity = this.#highlights = undefined;
+      this.#hasReportedPeriod = false;
     }
     this.#drawActivity();
     this.#drawHighlights();
     // A count that takes longer than a refresh would otherwise never finish.
     if (isAdvance && this.#activityTask.isRunning) return;
     this.#activityTask.run(0, async (signal) => {
-      const activity = await this.#counter.loadActivity(status, this.#view, signal);
+      const view = this.#view, period = await this.#counter.findPeriod(status, view, signal);
       signal.throwIfAborted();
-      this.#listener.onPeriodChange(status, activity.period, this.#activity !== undefined);
+      this.#listener.onPeriodChange(status, period, this.#hasReportedPeriod);
+      this.#hasReportedPeriod = true;
+      const activity = await this.#counter.loadActivity(status, view, signal);
+      signal.throwIfAborted();
       this.#activity = activity;
       this.#drawActivity();
-      if (!this.#highlightTask.isRunning) this.#updateHighlights(status, activity.period);
+      if (!this.#highlightTask.isRunning) this.#updateHighlights(status, period);
     }, () => {
       this.#activity = undefined;
       patchChildren(this.#activityLayer, createCaption("Cannot count the commits at the moment"));

@@ -73,7 +73,7 @@ export function describeHighlights({ largeRowCount, hasUncounted, isTruncated })
   return [
     `A large commit changes ${formatCount(largeRowCount)} rows or more.`,
     isTruncated && "Only the latest ones of a kind are shown; zoom in for others.",
-    hasUncounted && "Some commits in this period have no row counts, so they are not highlighted.",
+    hasUncounted && "Some commits in this period have no row counts, so their size is unknown.",
   ].filter(Boolean).join(" ");
 }
 

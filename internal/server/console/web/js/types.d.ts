@@ -146,7 +146,7 @@ export interface Interval { start: number; end: number }
 export interface TxidInterval { first: number; last: number }
 export interface Bucket extends Interval { commitCount: number }
 /** buckets has only those with commits. */
-export interface Activity { buckets: Bucket[]; bucketDuration: number; period: TxidInterval }
+export interface Activity { buckets: Bucket[]; bucketDuration: number }
 export interface Column<Item> { title: Child; numeric?: boolean; render(row: Item): Child }
 export interface InspectorTab { element: HTMLElement; showCommit(commit: Receipt): void }
 /** The result of a dry run. Without a request there is nothing to confirm. label is that of the button. */

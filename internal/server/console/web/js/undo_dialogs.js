@@ -3,7 +3,7 @@
 import { createCheckbox, createFields, createInput, createLabelled, createNotice, createTable, readFieldValues } from "./components.js";
 import { confirmPlan } from "./dialogs.js";
 import { createElement } from "./dom.js";
-import { formatCount, formatInterval, formatQuantity } from "./format.js";
+import { formatCount, formatInterval, formatQuantity, formatRowCounts } from "./format.js";
 import { runDryRun } from "./operation.js";
 import { describeCommit } from "./receipt.js";
 import { createRowFields } from "./values.js";
@@ -31,17 +31,18 @@ export function createConflictList({ conflicts, conflict_count: count }) {
  * @type {(tenant: TenantReference, interval: TxidInterval, table: string) => Promise<object | undefined>}
  */
 export function confirmRevert(tenant, interval, table) {
-  const mergeColumns = createCheckbox("merge-columns");
+  const mergeColumns = createCheckbox("merge-columns"), valuesOnly = createCheckbox("values-only");
   return confirmPlan({
     title: `Revert ${formatInterval(interval)} of ${tenant.name}?`,
     content: [
       createElement("p", {}, `One new transaction sets the changed rows${table && ` of “${table}”`} back. Later writes are kept, and triggers do not fire.`),
       createLabelled("Also revert rows in which only other columns have changed since", mergeColumns),
+      createLabelled("Compare only with the current values, without reading the later commits (values_only)", valuesOnly),
     ],
     confirmation: tenant.name,
     label: "Revert",
     async loadPlan(signal) {
-      const body = { from_txid: interval.first, to_txid: interval.last, ...(table && { table }), merge_columns: mergeColumns.checked };
+      const body = { from_txid: interval.first, to_txid: interval.last, ...(table && { table }), merge_columns: mergeColumns.checked, values_only: valuesOnly.checked };
       /** @type {RevertResult} */
       const report = await runDryRun(tenant, "revert", body, signal);
       const rowCount = report.inserted + report.updated + report.deleted, conflictCount = report.conflict_count;
@@ -51,9 +52,7 @@ export function confirmRevert(tenant, interval, table) {
         content: [
           createTable(report.tables, "No row can be reverted.", [
             { title: "Table", render: (counts) => counts.name },
-            { title: "Insert again", numeric: true, render: (counts) => formatCount(counts.inserted) },
-            { title: "Set back", numeric: true, render: (counts) => formatCount(counts.updated) },
-            { title: "Delete", numeric: true, render: (counts) => formatCount(counts.deleted) },
+            { title: "Rows that will be", render: (counts) => createElement("p", {}, formatRowCounts(counts)) },
           ]),
           conflictCount > 0 && createNotice("warning", `${formatQuantity(conflictCount, "row")} cannot be reverted`, "A row with a conflict stays as it is now."),
           createConflictList(report),
