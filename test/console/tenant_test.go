@@ -35,7 +35,11 @@ type exportedState struct {
 }
 
 func startFixture(t *testing.T) *fixture {
-	cluster := clustertest.Start(t, devcluster.Options{Settings: map[string]string{"failover_timeout": "1h"}})
+	return startFixtureWith(t, devcluster.Options{Settings: map[string]string{"failover_timeout": "1h"}})
+}
+
+func startFixtureWith(t *testing.T, options devcluster.Options) *fixture {
+	cluster := clustertest.Start(t, options)
 	f := &fixture{Cluster: cluster, t: t, admin: client.New(cluster.Nodes[0].URL, cluster.Info.AdminToken, client.Options{})}
 	status, err := f.admin.CreateTenant(t.Context(), "shop", adminapi.CreateRequest{})
 	require.NoError(t, err)
