@@ -9,6 +9,7 @@ import (
 	"github.com/chromedp/chromedp/kb"
 	"github.com/stretchr/testify/require"
 
+	"bilberry.dev/bilberry/internal/base/sourceapi"
 	"bilberry.dev/bilberry/internal/tools/devcluster/clustertest"
 )
 
@@ -38,8 +39,13 @@ func TestFollowedTenantShowsItsSourceAndOffersNoWrite(t *testing.T) {
 		require.NoError(t, err, string(output))
 	}
 	writeFile("PRAGMA journal_mode = WAL; CREATE TABLE notes(text)")
-	killAgent := f.startAgent(directory, spoolDirectory)
+	// This copy never ends, and the agent takes it over.
+	_, err := f.admin.RegisterSource(t.Context(), "notes", sourceapi.Registration{Agent: "earlier", Host: "server-17", Path: "/notes.db", PageSize: 4096})
+	require.NoError(t, err)
 	b := f.openPage("#tenant=notes")
+	b.waitForText("main", "Nothing is backed up until the copy ends")
+	b.requireElementCount(".timeline, .actions", 0)
+	killAgent := f.startAgent(directory, spoolDirectory)
 	b.waitForText("main", "Following a source file")
 	b.waitForText("main", filepath.Join(directory, "notes.db"))
 

@@ -92,7 +92,8 @@ func TestLargeHistory(t *testing.T) {
 	})
 	b.evaluateScript(`location.hash = "tenants"`)
 	for selectedCount := 100; selectedCount <= selectedTenantCount; selectedCount += 100 {
-		b.clickElement("#tenant-list thead input:not(:checked)")
+		b.waitUntil(`document.querySelector("#tenant-list thead input")?.checked === false`)
+		b.clickElement("#tenant-list thead input")
 		b.waitForText("#selection", fmt.Sprint(selectedCount, " selected"))
 		b.clickElement("#list-next")
 	}

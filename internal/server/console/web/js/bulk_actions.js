@@ -18,7 +18,8 @@ import { formatPreciseTime } from "./zone.js";
  * @property {RecoveryResult} [plan] the dry run of a restore
  */
 
-const concurrency = 4;
+// A browser opens six HTTP/1.1 connections, but a restore holds none between its polls.
+const concurrency = 16;
 // A confirmed run continues when the page is left.
 const tabSignal = new AbortController().signal;
 

@@ -136,7 +136,7 @@ export async function confirmMarkDeletion({ name, receipt }) {
  */
 export async function confirmPlan({ title, content, confirmation, label, loadPlan }) {
   const controller = new AbortController();
-  const panel = new Panel("plan", "This cannot be done", controller.signal);
+  const panel = new Panel("plan", "This cannot be done", controller.signal, "A dry run is in progress. It changes nothing.");
   const fields = createElement("div", "stack", ...content);
   const options = { ...requireConfirmation(confirmation, label), input: createInput("answer") };
   /** @type {Request | undefined} */

@@ -7,16 +7,19 @@ import { LatestTask } from "./tasks.js";
 export class Panel {
   #task;
   #errorTitle;
+  #loadingText;
 
   /**
    * @param {string} id
    * @param {string} errorTitle
    * @param {AbortSignal} pageSignal
+   * @param {string} loadingText
    */
-  constructor(id, errorTitle, pageSignal) {
+  constructor(id, errorTitle, pageSignal, loadingText = "Loading…") {
     this.element = createElement("div", { id, class: "stack panel", tabindex: "-1" });
     this.#task = new LatestTask(pageSignal);
     this.#errorTitle = errorTitle;
+    this.#loadingText = loadingText;
   }
 
   /**
@@ -26,7 +29,7 @@ export class Panel {
    */
   loadContent(createContent, delay = 0) {
     if (this.element.contains(document.activeElement)) this.element.focus({ preventScroll: true });
-    if (!this.element.hasChildNodes()) setChildren(this.element, createElement("p", "empty", "Loading…"));
+    if (!this.element.hasChildNodes()) setChildren(this.element, createElement("p", "empty", this.#loadingText));
     for (const child of this.element.children) child.toggleAttribute("inert", true);
     this.element.ariaBusy = "true";
     return this.#task.run(delay, async (signal) => {

@@ -11,7 +11,7 @@ import { createMarkTable } from "./marks.js";
 import { createPointPicker } from "./point_picker.js";
 import { createOutageNotice } from "./store_outage.js";
 import { LatestTask, pollWhileVisible } from "./tasks.js";
-import { createGenerationTable, createTenantSummary } from "./tenant_summary.js";
+import { createCopySummary, createGenerationTable, createTenantSummary } from "./tenant_summary.js";
 import { Timeline } from "./timeline.js";
 
 const refreshPeriod = 5000;
@@ -142,6 +142,7 @@ export function createTenantPage(address, expectedId, pageSignal) {
     if (!view && !signal.aborted) setChildren(content);
     if (!status) return;
     if (!view && expectedId && status.id !== expectedId) return location.replace(getTenantHash(`id:${expectedId}`));
+    if (!view && status.source?.state === "copying") return setChildren(content, ...createCopySummary(status.name, status.source));
     if (!view) {
       view = createTenantView(status, pageSignal, summary, refreshTenant);
       content.append(view.element);

@@ -73,6 +73,15 @@ function createSourceNotice({ state, host, path, last_contact_at: contactTime })
     "The tenant is read-only. Its points can be inspected, marked, forked and downloaded.");
 }
 
+/**
+ * Until its first copy ends, a tenant has no id and no history.
+ * @type {(name: string, source: Source) => HTMLElement[]}
+ */
+export function createCopySummary(name, { host, path, copied_bytes: copiedBytes = 0, last_contact_at: contactTime }) {
+  return [createElement("h1", {}, name), createNotice(sourceStates.copying.tone, sourceStates.copying.title,
+    `${formatBytes(copiedBytes)} of ${path} on ${host} had arrived at ${formatTime(contactTime)}.`, "Nothing is backed up until the copy ends.")];
+}
+
 /** @param {TxidRange[]} ranges oldest first */
 function createUncapturedNotice(ranges) {
   const earlierCount = ranges.length - maxListedRangeCount;

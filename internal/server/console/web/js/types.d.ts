@@ -25,7 +25,7 @@ export interface TenantStatus extends TenantEntry, TenantReference {
   uncaptured?: TxidRange[];
 }
 
-export interface Source { state: "copying" | "following" | "resyncing" | "silent"; host: string; path: string; last_contact_at: string }
+export interface Source { state: "copying" | "following" | "resyncing" | "silent"; host: string; path: string; last_contact_at: string; copied_bytes?: number }
 
 export interface Generation {
   parent: { tenant: string; tenant_id: string; txid: number } | null;
