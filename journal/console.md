@@ -41,7 +41,28 @@ Sessions are signed instead of stored, so any node accepts them during a store o
 
 **Exact values.** `JSON.parse` rounds a key above 2^53 and turns `1.0` into `1`, which would show a changed row as unchanged. A reviver tags such numbers with their source text.
 
-**Many tenants.** The page calls the same functions as a tenant's page, four tenants at a time, and undoes from the same records of the tab. Two traps: repeating a partly failed restore would replace the undo txids of the tenants that had succeeded, and repeating an undo would redo. The plan skips both.
+**Many tenants.** The page calls the same functions as a tenant's page, 16 tenants at a time, and undoes from the same records of the tab. Two traps: repeating a partly failed restore would replace the undo txids of the tenants that had succeeded, and repeating an undo would redo. The plan skips both.
+
+**Times.** `make bench-console-undo` has a tenant with 1,000,000 rows and 100,000 commits, in whose middle one updates 20,000 rows. It ran three times on the emulator's `s3` profile, on a shared machine at a load of 30 to 190. The first run ended before its last steps.
+
+| Step | Seconds |
+|-|-|
+| The page with its commit list | 0.17, 0.27, 0.30 |
+| Then its bars and highlights | 1.1, 2.0, 2.5 |
+| Filter by table, with the typing delay of 0.3 s | 0.55, 0.78, 0.72 |
+| First page of the diff | 0.36, 0.63, 0.72 |
+| Dry run of the revert, which reads the 50,000 later commits | 10.9, 16.0, 13.1 |
+| The revert | 11.0, 20.5, 14.4 |
+| Tables, and 200 rows of the largest | 0.17, 0.41, 0.20 |
+
+| 300 tenants, one run each | 4 at a time | 16 at a time |
+|-|-|-|
+| Mark, which the browser's six connections limit | 34 s | 23 s |
+| Dry run of a restore | 2.7 s | 2.4 s |
+| Restore | 52 s | 19 s |
+| Undo, with its dry run | 52 s | 20 s |
+
+Dry runs were first asynchronous, like the calls themselves. Each edit in a dialog then left one running on the node. They are now synchronous, and end with their request.
 
 ## Faults
 

@@ -60,6 +60,7 @@ func TestFollowedTenantShowsItsSourceAndOffersNoWrite(t *testing.T) {
 	f.startAgent(directory, spoolDirectory)
 	b.waitForText("main", "The agent did not capture some periods")
 	b.waitUntil(`!!document.querySelector(".timeline .uncaptured:not([hidden])")`)
+	b.waitForText(".timeline", "1 commit shown")
 	b.typeText("#point", missedTime.Format(time.RFC3339Nano))
 	b.waitForText(".preview", "The agent did not capture this time")
 	b.saveWidths("uncaptured")

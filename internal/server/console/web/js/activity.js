@@ -49,12 +49,16 @@ export class ActivityCounter {
     const ranges = [...status.restorable, ...status.lost];
     if (time > Date.parse(status.backup_time)) return status.backup_txid;
     if (ranges.every((range) => time <= Date.parse(range.from_time))) return getOldestTxid(status);
+    // The commits of an uncaptured period become one, at its end.
+    const uncaptured = status.uncaptured?.find((range) => containsTime(range, time));
+    if (uncaptured) return uncaptured.from_txid;
     if (!status.restorable.some((range) => containsTime(range, time))) return NaN;
     try {
       const txid = this.#txidsByTime.get(time) ?? (await resolvePoint(status, { timestamp: new Date(time).toISOString() }, signal)).txid;
       this.#txidsByTime.set(time, txid);
       return txid;
     } catch (error) {
+      if (hasErrorCode(error, "timestamp_uncertain")) this.#txidsByTime.set(time, NaN);
       if (hasErrorCode(error, "point_expired", "object_missing", "object_corrupt", "timestamp_uncertain", "not_captured")) return NaN;
       throw error;
     }
