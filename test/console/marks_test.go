@@ -2,13 +2,17 @@ package console_test
 
 import (
 	"fmt"
+	"net/http"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/server/client"
+	"bilberry.dev/bilberry/internal/tools/devcluster"
 )
 
 func TestMarkIsCreatedSelectedAndDeleted(t *testing.T) {
@@ -108,4 +112,31 @@ func TestSelectedTenantsAreMarkedRestoredAndUndone(t *testing.T) {
 	require.Equal(t, "222212", countEvents())
 	b.clickElement("#bulk-undo")
 	b.waitForText("#plan", "6 tenants will be skipped")
+}
+
+func TestMarkBeyondRetentionIsQueriedAndRestored(t *testing.T) {
+	t.Parallel()
+	f := startFixtureWith(t, devcluster.Options{Settings: map[string]string{"retention": "5s"}})
+	expected := f.writeSegment(2)
+	_, err := client.Call[adminapi.Mark](t.Context(), f.admin, http.MethodPost, "/v1/tenants/shop/marks", parameters{"name": "kept"})
+	require.NoError(t, err)
+	f.writeSegment(3)
+	_, err = f.admin.SnapshotTenant(t.Context(), "shop")
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		status, err := f.admin.GetStatus(t.Context(), "shop")
+		return err == nil && status.Restorable[0].FromTxid > expected.Txid
+	}, waitTimeout, 100*time.Millisecond)
+
+	b := f.openPage("#tenant=shop")
+	b.typeText("#point", "txid 1")
+	b.waitForText(".preview", "older than the retained history")
+	b.clickElement(".select-mark")
+	b.waitForText(".preview", expected.Checksum.String())
+	b.clickElement("#show-tables")
+	b.clickElement(".browse")
+	b.waitForText("#query-result", "2 rows")
+	b.confirmRestore("#restore")
+	b.waitForText("#outcome", "Restored in place")
+	require.Equal(t, expected.content, f.exportTenant("shop").content)
 }

@@ -3,6 +3,8 @@ package console_test
 import (
 	"testing"
 
+	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
@@ -18,6 +20,13 @@ func TestTenantsAreFoundByAnyPartOfTheirName(t *testing.T) {
 	b.waitForText("#tenant-list", "shop")
 	b.requireElementCount("#tenant-list tbody tr", 2)
 	b.saveScreenshots("tenants")
+	b.waitForText("#tenant-list tbody tr", "WorkBench")
+	b.runActions(chromedp.Focus(chromedp.CSS("#list-sort")), chromedp.KeyEvent("Largest"))
+	b.waitForText("#tenant-list tbody tr", "shop")
+	b.runActions(chromedp.Focus(chromedp.CSS("#list-state")), chromedp.KeyEvent("Forks"))
+	b.waitForText("#tenant-list", "No live tenant matches")
+	b.runActions(chromedp.KeyEvent(kb.Home))
+	b.waitForText("#tenant-list", "shop")
 	b.typeText("#list-search", "none")
 	b.waitForText("#tenant-list", "No live tenant matches")
 	b.typeText("#list-search", "kb")

@@ -20,7 +20,9 @@ export function createInspector(tenant, pageSignal, undo) {
     showTab(query);
     buttons.get(query)?.focus();
   }, undo.restoreTableAt);
-  const buttons = new Map(Object.entries({ Changes: changes, Tables: tables, Query: query }).map(([label, tab]) =>
+  // A SQL route needs the tenant's name.
+  const tabs = { Changes: changes, ...(tenant.address === tenant.name && { Tables: tables, Query: query }) };
+  const buttons = new Map(Object.entries(tabs).map(([label, tab]) =>
     [/** @type {InspectorTab} */ (tab), createButton(label, { id: `show-${label.toLowerCase()}`, class: "small" }, () => showTab(tab))]));
   const title = createElement("span", {});
   const body = createElement("div", "stack");
@@ -36,7 +38,7 @@ export function createInspector(tenant, pageSignal, undo) {
     openTab = tab;
     title.textContent = selectedCommit ? `Inspect transaction ${selectedCommit.txid}` : "Inspect a point";
     buttons.forEach((button, buttonTab) => Object.assign(button, { ariaPressed: String(buttonTab === tab), disabled: !selectedCommit }));
-    const hint = selectedCommit ? "Open its changes, its tables or a query." : "Select a time or a commit to see its changes and tables, or to query it.";
+    const hint = selectedCommit ? "Choose above what to show of it." : "Select a time or a commit to see its changes and tables, or to query it.";
     setChildren(body, selectedCommit && tab ? tab.element : createElement("p", "empty", hint));
     if (selectedCommit) tab?.showCommit(selectedCommit);
   }

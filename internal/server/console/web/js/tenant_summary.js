@@ -105,7 +105,7 @@ export function createTenantSummary(status) {
       `The backup stays restorable until retention ends.${isAddressedById ? "" : " A restore in place undeletes the tenant."}`),
     status.source && createSourceNotice(status.source),
     Boolean(status.uncaptured?.length) && createUncapturedNotice(status.uncaptured ?? []),
-    isAddressedById && createNotice("neutral", "Opened by its ID", "Any point can be downloaded. The other actions need a tenant that has its name."),
+    isAddressedById && createNotice("neutral", "Opened by its ID", "Any point can be downloaded, and its changes shown. The other actions need a tenant that has its name."),
     !status.protected && createNotice("bad", "The backup is damaged",
       "The latest transactions may not be restorable until a repair uploads a new snapshot, which needs an intact database on a node."),
     status.lost.length > 0 && createNotice("warning", "Part of the history is lost and cannot be restored", ...status.lost.map(describeRange)),
