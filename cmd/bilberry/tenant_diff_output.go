@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/mailru/easyjson/jlexer"
+
 	"bilberry.dev/bilberry/internal/base/adminapi"
 )
 
@@ -105,8 +107,10 @@ func (p *diffTablePrinter) printPage(output *bufio.Writer, page adminapi.DiffPag
 		if err := cmp.Or(keyError, beforeError, afterError); err != nil {
 			return fmt.Errorf("decode a row of table %q: %w", change.Table, err)
 		}
-		values := formatUpdatedColumns(before, after)
-		if change.Operation != "update" {
+		var values string
+		if change.Operation == "update" {
+			values = formatUpdatedColumns(before, after)
+		} else {
 			values = formatDiffColumns(slices.DeleteFunc(append(before, after...), func(column diffColumn) bool { return slices.Contains(key, column) }))
 		}
 		rows = append(rows, []string{formatSQLValue(change.Table), change.Operation, formatDiffColumns(key), values})
@@ -124,47 +128,39 @@ func (p *diffTablePrinter) printEnd(output *bufio.Writer, isTruncated bool) {
 	}
 }
 
-// diffColumn is a member of a row, with the text of its whole value.
+// diffColumn is a member of a row. Its value is JSON, because the table formats few of them.
 type diffColumn struct{ name, value string }
 
 func decodeDiffRow(row json.RawMessage) (columns []diffColumn, _ error) {
-	decoder := json.NewDecoder(bytes.NewReader(row))
-	if start, err := decoder.Token(); err != nil || start == nil {
-		return nil, err
+	lexer := jlexer.Lexer{Data: row}
+	if lexer.IsNull() {
+		return nil, nil
 	}
-	for decoder.More() {
-		var value json.RawMessage
-		name, err := decoder.Token()
-		if err := cmp.Or(err, decoder.Decode(&value)); err != nil {
-			return nil, err
-		}
-		text, err := formatDiffValue(value)
-		if err != nil {
-			return nil, err
-		}
-		columns = append(columns, diffColumn{formatSQLValue(name), text})
+	for lexer.Delim('{'); !lexer.IsDelim('}'); lexer.WantComma() {
+		name := lexer.String()
+		lexer.WantColon()
+		columns = append(columns, diffColumn{formatSQLValue(name), string(lexer.Raw())})
 	}
-	return columns, nil
+	return columns, lexer.Error()
 }
 
-func formatDiffValue(value json.RawMessage) (string, error) {
-	switch value[0] {
-	case 'n':
-		return "NULL", nil
-	case '"':
-		var text string
-		err := json.Unmarshal(value, &text)
-		return fmt.Sprintf("%q", text), err
-	case '{':
-		var encoded adminapi.EncodedValue
-		if err := json.Unmarshal(value, &encoded); err != nil || encoded.Type == "float" {
-			return encoded.Value, err
-		} else if encoded.Type == "text" {
-			return fmt.Sprintf("%q", encoded.Base64), nil
-		}
-		return formatSQLValue(encoded.Base64), nil
+// formatDiffValue returns a number, and anything that it cannot decode, as it is.
+func formatDiffValue(value string) string {
+	var text string
+	var encoded adminapi.EncodedValue
+	switch {
+	case value == "null":
+		return "NULL"
+	case value[0] == '"' && json.Unmarshal([]byte(value), &text) == nil:
+		return fmt.Sprintf("%q", text)
+	case value[0] != '{' || json.Unmarshal([]byte(value), &encoded) != nil:
+		return value
+	case encoded.Type == "float":
+		return encoded.Value
+	case encoded.Type == "text":
+		return fmt.Sprintf("%q", encoded.Base64)
 	}
-	return string(value), nil
+	return formatSQLValue(encoded.Base64)
 }
 
 // abbreviateValue returns a part of text that starts shortly before the byte at offset.
@@ -179,7 +175,9 @@ func abbreviateValue(text string, offset int) string {
 }
 
 func formatDiffColumns(columns []diffColumn) string {
-	return strings.Join(convertEach(columns, func(column diffColumn) string { return column.name + "=" + abbreviateValue(column.value, 0) }), ", ")
+	return strings.Join(convertEach(columns, func(column diffColumn) string {
+		return column.name + "=" + abbreviateValue(formatDiffValue(column.value), 0)
+	}), ", ")
 }
 
 // formatUpdatedColumns leaves out the columns whose name and value are the same in both rows.
@@ -187,13 +185,15 @@ func formatUpdatedColumns(before, after []diffColumn) string {
 	const absent = "(no column)"
 	var texts []string
 	addColumn := func(name, former, current string) {
+		if former == current {
+			return
+		}
+		former, current = formatDiffValue(former), formatDiffValue(current)
 		offset := 0
 		for offset < min(len(former), len(current)) && former[offset] == current[offset] {
 			offset++
 		}
-		if former != current {
-			texts = append(texts, name+": "+abbreviateValue(former, offset)+" -> "+abbreviateValue(current, offset))
-		}
+		texts = append(texts, name+": "+abbreviateValue(former, offset)+" -> "+abbreviateValue(current, offset))
 	}
 	findValue := func(row []diffColumn, name string) string {
 		if index := slices.IndexFunc(row, func(column diffColumn) bool { return column.name == name }); index >= 0 {
