@@ -7,7 +7,7 @@
 | Option | Result |
 |-|-|
 | Record row images at commit | Not built. It adds the changed rows to every commit, and gives nothing for captured or earlier commits. |
-| Compare all rows at both points | 12.6 s at 1 GB; it reads 2 GB at a tenant's limit of 256 MiB/s. It remains for a change of over a quarter of the pages, and when the history between the points is unknown. |
+| Compare all rows at both points | 12.6 s at 1 GB. It remains for a change of over a quarter of the pages, and when the history between the points is unknown. |
 | Decode the changed leaves at both points | Wrong. A `DELETE` frees leaves without writing them, an update in place may write only an overflow page, and a free page looks like a live one. |
 | Read every interior page, to find the ancestors of changed pages | Not built. That is one page in 400 for rowid tables, but one in 5 to 30 for `WITHOUT ROWID` tables, so it grows with the database. |
 | **Merge both b-trees by key, and skip shared subtrees** | Chosen |
@@ -31,7 +31,7 @@ A script drops triggers, and copies a table whose definition differs. `ALTER TAB
 
 ## Measurements
 
-`bilberry dev` with profile `s3`, restarted before each run. Rows have 400 bytes, and a commit updates one at random. Other work kept the load of the 32 cores at 75 to 170, so these are upper bounds, and only large differences mean anything. Times are of `GET /diff` with all pages, in seconds.
+`bilberry dev` with profile `s3`, restarted before each run. Rows have 400 bytes, and a commit updates one at random. Other work kept the load of the 32 cores at 75 to 200, so these are upper bounds, and only large differences mean anything. Times are of `GET /diff` with all pages, in seconds.
 
 | 1 GB, one index | First version | Final |
 |-|-|-|
@@ -41,7 +41,7 @@ A script drops triggers, and copies a table whose definition differs. `ALTER TAB
 | `VACUUM`, no row differs | 24.2 | 12.6 |
 | 10 pages of 20 rows, already open | 0.31 | 0.13 |
 
-The `VACUUM` gained from windows of 16 MiB instead of 4. The pages gained from not resolving the points again, which was a read of the store for each.
+The final version has windows of 16 MiB instead of 4, which the `VACUUM` uses, and a later page does not resolve its points again. The changes were not measured one by one.
 
 | 4.7 GB, compressible, no index, one node | Final |
 |-|-|
