@@ -441,10 +441,13 @@ func TestWALStaysBoundedUnderAWriterThatNeverPauses(t *testing.T) {
 	d := f.createDatabase("shop", stocksqlite.Shell, 4096)
 	f.startAgent("--write-lock-wal-bytes", "8MiB")
 	d.waitForBackup()
-	const commitCount = 40_000 // They write 165 MB.
-	d.commit(append([]string{"PRAGMA synchronous=OFF"}, slices.Repeat([]string{increment}, commitCount)...)...)
+	const commitCount = 30_000 // They write 124 MB.
+	increments := slices.Repeat([]string{increment}, commitCount)
+	d.commit(append([]string{"PRAGMA synchronous=OFF"}, increments...)...)
+	// Frequent restarts race with each step of the agent's exchange of locks.
+	d.commit(append([]string{"PRAGMA synchronous=NORMAL", "PRAGMA wal_autocheckpoint=20"}, increments[:commitCount/5]...)...)
 	require.Less(t, d.getWALBytes(), int64(100<<20))
 	status := d.waitForBackup()
-	require.EqualValues(t, commitCount, status.BackupTxid)
 	require.Empty(t, status.Uncaptured)
+	require.EqualValues(t, commitCount+commitCount/5, status.BackupTxid)
 }

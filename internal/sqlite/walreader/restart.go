@@ -34,6 +34,11 @@ func (r *Reader) AllowRestart() error {
 	} else if !isDone {
 		return ErrBusy
 	}
+	// The count precedes the test of the header, so that it cannot include the checkpoint of later commits at a last close.
+	var modificationCount uint64
+	if err = r.watcher.update(func() { modificationCount = r.events.modificationCount }); err != nil {
+		return err
+	}
 	state, isValid := r.index.readState()
 	if !r.index.blocksCheckpoints || !isValid || state.IndexHeader != r.head || state.BackfillCount != r.cursor.Frame {
 		_, err = r.index.setCheckpointsBlocked(false)
@@ -42,15 +47,8 @@ func (r *Reader) AllowRestart() error {
 	if err = r.index.allowRestart(); err != nil {
 		return err
 	}
-	r.cursor.IsCheckpointed = true
+	r.cursor.IsCheckpointed, r.modificationCount = true, modificationCount
 	r.timeline.update(func() { r.timeline.isUrgent, r.timeline.hasFullCheckpoint = true, false })
-	if err = r.watcher.update(func() { r.modificationCount = r.events.modificationCount }); err != nil {
-		return err
-	}
-	// The count must not include the checkpoint of a last close that has later commits.
-	if state, isValid = r.index.readState(); !isValid || state.IndexHeader != r.head {
-		r.modificationCount--
-	}
 	return nil
 }
 
