@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// The poller runs every activePollInterval until no file has changed for idleDelay.
-	activePollInterval = time.Millisecond
+	// The interval grows between these bounds with the time since any file has changed, until that is idleDelay.
+	minPollInterval = time.Millisecond
+	maxPollInterval = 10 * time.Millisecond
 	// idlePollInterval bounds the time interval of a commit to an idle file.
 	idlePollInterval = 50 * time.Millisecond
 	// captureInterval gathers the commits of a busy file, whose times the polls have noted.
@@ -87,8 +88,8 @@ func (p *poller) pollFiles(now time.Time) time.Duration {
 			file.wake.Notify()
 		}
 	}
-	if now.Sub(p.changeTime) < idleDelay {
-		return activePollInterval
+	if quietDuration := now.Sub(p.changeTime); quietDuration < idleDelay {
+		return min(max(quietDuration/2, minPollInterval), maxPollInterval)
 	}
 	return idlePollInterval
 }
