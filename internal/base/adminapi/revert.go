@@ -120,11 +120,13 @@ type RestoreTableRequest struct {
 	DryRun       bool `json:"dry_run,omitempty"`
 }
 
-// Validate checks the fields other than Point.
+// Validate checks what ToChain does not.
 func (r RestoreTableRequest) Validate() error {
 	switch {
 	case r.Table == "":
 		return failure.Errorf(failure.InvalidRequest, "table is missing, expected the name that the table had at the point")
+	case r.Replace && r.NewName == "" && r.Point == Point{}:
+		return failure.Errorf(failure.InvalidRequest, "replace needs a txid, timestamp or mark: the table would be replaced with itself")
 	case strings.ContainsRune(r.NewName, 0) || strings.HasPrefix(strings.ToLower(r.NewName), "sqlite_"):
 		return failure.Errorf(failure.InvalidRequest, "new_name is %.100q, expected a name without a NUL character or the prefix sqlite_", r.NewName)
 	}

@@ -26,6 +26,10 @@ func (t *Tenant) Revert(
 	ctx context.Context, first, last chain.Txid, request adminapi.RevertRequest,
 ) (result adminapi.RevertResult, err error) {
 	err = t.runUndo(ctx, func(ctx context.Context, options undo.Options) error {
+		// A point waits for a future txid, which would revert a commit that the caller has never seen.
+		if latest := t.log.Head().Txid; last > latest {
+			return failure.Errorf(failure.NotBackedUp, "tenant %q has no txid %d: its latest commit is txid %d", t.name, last, latest)
+		}
 		var states [2]*restore.Pages
 		var commits undo.Commits
 		var reads errgroup.Group
@@ -37,9 +41,7 @@ func (t *Tenant) Revert(
 		}
 		var listError error
 		reads.Go(func() error {
-			if last <= t.log.DurableTxid() {
-				commits.ChangedPages, listError = t.listChangedPages(ctx, first-1, last)
-			}
+			commits.ChangedPages, listError = t.listChangedPages(ctx, first-1, last)
 			return nil
 		})
 		err := reads.Wait()

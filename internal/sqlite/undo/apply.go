@@ -71,7 +71,7 @@ func (r *revert) describeLiveTable(t *stage, live schema, liveIndexes []*searchI
 }
 
 func (r *revert) refuseTable(t *stage, reason string) {
-	r.refuse("the rows of table %.100q cannot be reverted, because %s; use restore-table with new_name, or table to revert another one",
+	r.refuse("the rows of table %.100q cannot be reverted, because %s; use restore-table with new_name, or set table to revert another one",
 		t.name, reason)
 }
 

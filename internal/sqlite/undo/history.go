@@ -88,11 +88,8 @@ func (h *historyScan) close() {
 }
 
 func (h *historyScan) isNeeded() bool {
-	return h.err == nil && !h.request.ValuesOnly && slices.ContainsFunc(h.stages, (*stage).hasHistory)
+	return h.err == nil && !h.request.ValuesOnly && len(h.stages) > 0
 }
-
-// hasHistory is false for an R-tree, whose rows are not those of a shadow table.
-func (t *stage) hasHistory() bool { return t.index == nil || t.index.kind == storedText }
 
 // catchUp compares the commits so far while writers go on, until few remain for finish.
 func (h *historyScan) catchUp() {
@@ -256,10 +253,11 @@ func (h *historyScan) compareStates(next chain.PageSource, changedPages iter.Seq
 	defer diff.Close()
 	pairs := diff.ListTables()
 	for _, t := range h.stages {
-		if !t.hasHistory() {
-			continue
-		}
-		if pair := h.findPair(t, pairs, next.Position().Txid); pair != nil && diff.MayDiffer(pair) {
+		switch pair := h.findPair(t, pairs, next.Position().Txid); {
+		case pair == nil:
+		case t.isSpatial():
+			h.markLaterSpatialChanges(t, diff, next)
+		case diff.MayDiffer(pair):
 			h.markLaterChanges(t, diff, pair, next)
 		}
 	}

@@ -20,7 +20,9 @@ type laterLayout struct {
 // findPair refuses the revert if the commit txid leaves no way to follow the rows of t.
 func (h *historyScan) findPair(t *stage, pairs []*rowdiff.TablePair, txid chain.Txid) *rowdiff.TablePair {
 	name := t.name
-	if t.index != nil {
+	if t.isSpatial() {
+		name += "_node"
+	} else if t.index != nil {
 		name += "_content"
 	}
 	position := slices.IndexFunc(pairs, func(pair *rowdiff.TablePair) bool {

@@ -2,6 +2,7 @@ package undo
 
 import (
 	"context"
+	"fmt"
 	"iter"
 	"slices"
 
@@ -76,7 +77,7 @@ func (r *revert) collectPastErrors() {
 
 // checkRangeSchema refuses commits whose effect is more than row changes.
 func (r *revert) checkRangeSchema() {
-	const advice = "use restore-table, an in-place restore, or table to revert the rows of an unaltered table"
+	advice := fmt.Sprintf("use restore-table or an in-place restore at txid %d, or set table to revert the rows of an unaltered table", r.before.getTxid())
 	r.collectPastErrors()
 	if r.request.Table != "" {
 		r.checkSelectedTable()
@@ -231,7 +232,7 @@ func (r *revert) stageShadowTable(diff *rowdiff.Diff, pair *rowdiff.TablePair, i
 	switch {
 	case suffix == "_config":
 		r.refuse("the commits changed an option of the search index %.100q, and a revert undoes only row changes; "+
-			"use restore-table, or table to revert the rows of another table", index.name)
+			"use restore-table, or set table to revert the rows of another table", index.name)
 	case suffix == "_content" && index.kind == storedText && index.hasLocale:
 		r.refuse("the rows of the search index %.100q have locales, which a revert cannot write; use restore-table", index.name)
 	case suffix == "_content" && index.kind == storedText:

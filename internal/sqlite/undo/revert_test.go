@@ -45,6 +45,11 @@ var revertCases = map[string]revertCase{
 		later: []string{"UPDATE c SET plan = 'max' WHERE id = 2", "UPDATE c SET plan = 'free' WHERE id = 2"},
 		query: "SELECT plan FROM c", expected: "'pro'; 'free'; 'pro'", conflicts: []string{`c {"id":2} changed`},
 	},
+	"later writes that return to the bad value in an R-tree": {
+		setup:   "CREATE VIRTUAL TABLE r USING rtree_i32(id, a, b);" + series + "INSERT INTO r SELECT n, n, n FROM s",
+		mistake: "UPDATE r SET a = 0 WHERE id < 10", later: []string{"UPDATE r SET a = -1 WHERE id = 2 OR id > 100", "UPDATE r SET a = 0 WHERE id = 2"},
+		query: "SELECT a FROM r WHERE id IN (1, 2, 3)", expected: "1; 0; 3", conflicts: []string{`r {"id":2} changed`},
+	},
 	"values_only ignores writes that return to the bad value": {
 		setup: customers, mistake: "UPDATE c SET plan = 'free'", request: adminapi.RevertRequest{ValuesOnly: true},
 		later: []string{"UPDATE c SET plan = 'max' WHERE id > 1", "UPDATE c SET plan = 'free' WHERE id = 2"},

@@ -3,7 +3,9 @@ package undo
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
+	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 	"bilberry.dev/bilberry/internal/sqlite/rowdiff"
 )
@@ -26,38 +28,64 @@ func (s *session) describeRows(name string, index *searchIndex) *table {
 	return described
 }
 
-// stageSpatialRows stages the changed rows of an R-tree. Its shadow tables only show which ids may have changed,
-// because rows move between nodes, so it reads those ids from both states.
+// The shadow tables of an R-tree only show which ids may have changed, because rows move between
+// nodes, and a node does not say whether it is a leaf. SQLite then reads those ids from both states.
+
+func (t *stage) isSpatial() bool { return t.index != nil && t.index.kind == spatialIndex }
+
+func (t *stage) getCandidateTable() string { return "temp." + t.getTemporaryName("candidates") }
+
 func (r *revert) stageSpatialRows(diff *rowdiff.Diff, index *searchIndex) {
 	staged := r.addStage(index.name, index)
 	if staged == nil {
 		return
 	}
-	candidates := "temp." + staged.getTemporaryName("candidates")
-	r.execute("CREATE TABLE " + candidates + "(id INTEGER PRIMARY KEY)")
-	r.listSpatialCandidates(diff, staged, &batch{session: r.session, prefix: "INSERT OR IGNORE INTO " + candidates + " VALUES "})
-
-	query := "SELECT * FROM main." + quote(index.name) + " WHERE " + quote(staged.key[0].name) + " = ?"
-	readRow := func(state *pastState, id engine.Value) []engine.Value {
-		return append(state.queryRows(query, id), nil)[0]
-	}
-	for r.err == nil {
-		ids := r.queryRows(fmt.Sprint("SELECT id FROM ", candidates, " ORDER BY id LIMIT ", spatialBatchSize))
-		if len(ids) == 0 {
-			break
-		}
-		for _, key := range ids {
-			if before, after := readRow(r.before, key[0]), readRow(r.after, key[0]); before != nil || after != nil {
-				staged.addChange(key, before, after)
-			}
-		}
-		r.collectPastErrors()
-		r.execute("DELETE FROM "+candidates+" WHERE id <= ?", ids[len(ids)-1][0])
-	}
+	r.execute("CREATE TABLE " + staged.getCandidateTable() + "(id INTEGER PRIMARY KEY)")
+	r.addSpatialCandidates(diff, staged, "")
+	r.visitSpatialCandidates(staged, r.before, r.after, staged.addChange)
 	r.finishStage(staged)
 }
 
-func (r *revert) listSpatialCandidates(diff *rowdiff.Diff, staged *stage, ids *batch) {
+// markLaterSpatialChanges is markLaterChanges for an R-tree.
+func (h *historyScan) markLaterSpatialChanges(t *stage, diff *rowdiff.Diff, next chain.PageSource) {
+	h.addSpatialCandidates(diff, t, " WHERE column1 IN (SELECT k0 FROM "+t.keys+")")
+	if h.queryInteger("SELECT EXISTS (SELECT 1 FROM "+t.getCandidateTable()+")") == 0 {
+		return
+	}
+	before, after := openPastState(h.ctx, h.current, h.options), openPastState(h.ctx, next, h.options)
+	defer before.close()
+	defer after.close()
+	h.visitSpatialCandidates(t, before, after, func(key, beforeRow, afterRow []engine.Value) {
+		if !slices.EqualFunc(beforeRow, afterRow, rowdiff.AreValuesEqual) {
+			t.laterKeys.addRow([]engine.Value{newInteger(int64(next.Position().Txid)), newInteger(allColumns), key[0]})
+		}
+	})
+}
+
+// visitSpatialCandidates empties the table of candidates, and passes the rows that have their ids to visit.
+func (r *revert) visitSpatialCandidates(t *stage, before, after *pastState, visit func(key, before, after []engine.Value)) {
+	query := "SELECT * FROM main." + quote(t.name) + " WHERE " + quote(t.key[0].name) + " = ?"
+	readRow := func(state *pastState, id engine.Value) []engine.Value {
+		defer func() { r.setError(state.err) }()
+		return append(state.queryRows(query, id), nil)[0]
+	}
+	for {
+		ids := r.queryRows(fmt.Sprint("SELECT id FROM ", t.getCandidateTable(), " ORDER BY id LIMIT ", spatialBatchSize))
+		if len(ids) == 0 || r.err != nil {
+			return
+		}
+		for _, key := range ids {
+			if beforeRow, afterRow := readRow(before, key[0]), readRow(after, key[0]); beforeRow != nil || afterRow != nil {
+				visit(key, beforeRow, afterRow)
+			}
+		}
+		r.execute("DELETE FROM "+t.getCandidateTable()+" WHERE id <= ?", ids[len(ids)-1][0])
+	}
+}
+
+// addSpatialCandidates adds the ids that may differ in diff and pass filter, a WHERE clause on column1.
+func (r *revert) addSpatialCandidates(diff *rowdiff.Diff, staged *stage, filter string) {
+	ids := batch{session: r.session, prefix: "INSERT OR IGNORE INTO " + staged.getCandidateTable() + " SELECT * FROM (VALUES ", suffix: ")" + filter}
 	var nodes, rowIDs *rowdiff.TablePair
 	for _, pair := range diff.ListTables() {
 		if isSameName(pair.Name, staged.name+"_node") {

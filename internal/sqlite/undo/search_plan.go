@@ -96,7 +96,7 @@ func (p *searchPlan) addTriggers(index *searchIndex, sources []*stage) {
 func newSearchIndexError(index *searchIndex, sources []*stage) error {
 	if len(sources) == 0 {
 		return failure.Errorf(failure.Conflict, "the search index %.100q cannot be reverted, because neither it nor a table has the text "+
-			"that it should index; use restore-table, or table to revert another one", index.name)
+			"that it should index; use restore-table, or set table to revert another one", index.name)
 	}
 	return failure.Errorf(failure.Conflict, "the search index %.100q cannot follow this revert of table %.100q, because its triggers "+
 		"read other tables, or lack INSERT or DELETE; use restore-table", index.name, sources[0].name)
