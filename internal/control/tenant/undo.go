@@ -14,6 +14,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/action"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
+	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 	"bilberry.dev/bilberry/internal/sqlite/undo"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
@@ -177,6 +178,14 @@ func (h undoHistory) ReadRecords(ctx context.Context, after, through chain.Txid)
 			after = last
 		}
 	}
+}
+
+func (h undoHistory) OpenLatest(ctx context.Context) (undo.ClosablePages, error) {
+	view, err := h.database.openView(ctx, func(pages *pagestore.Store) (*pagestore.View, error) { return pages.BeginRead(), nil })
+	if err != nil {
+		return nil, err
+	}
+	return view, nil
 }
 
 func (h undoHistory) OpenPages(ctx context.Context, txid chain.Txid) (undo.ClosablePages, error) {

@@ -14,6 +14,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/format/patch"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 	"bilberry.dev/bilberry/internal/sqlite/engine/enginetest"
 	"bilberry.dev/bilberry/internal/sqlite/undo"
@@ -40,6 +41,9 @@ type tenant struct {
 	fixture *enginetest.Fixture
 	session *engine.Session
 	images  []*image // by txid
+	// omitsImages makes images nil from now on. OpenPages replays the records of such a txid.
+	omitsImages      bool
+	openedPointCount int
 	// onReadRecords, if not nil, precedes each call of ReadRecords.
 	onReadRecords func()
 
@@ -69,7 +73,9 @@ func openTenant(t *testing.T, options enginetest.Options, transactions ...string
 
 func (d *tenant) recordState() chain.Txid {
 	position := d.fixture.Store.Position()
-	if int(position.Txid) == len(d.images) {
+	if int(position.Txid) == len(d.images) && d.omitsImages {
+		d.images = append(d.images, nil)
+	} else if int(position.Txid) == len(d.images) {
 		d.images = append(d.images, &image{d.fixture.ExportBytes(d.t), position})
 	}
 	require.Len(d.t, d.images, int(position.Txid)+1)
@@ -112,8 +118,26 @@ func (d *tenant) listRecords(after, through chain.Txid) chain.Records {
 	}
 }
 
+func (d *tenant) OpenLatest(context.Context) (undo.ClosablePages, error) {
+	return d.fixture.Store.BeginRead(), nil
+}
+
 func (d *tenant) OpenPages(_ context.Context, txid chain.Txid) (undo.ClosablePages, error) {
-	return d.images[txid], nil
+	d.openedPointCount++
+	base := txid
+	for d.images[base] == nil {
+		base--
+	}
+	replayed := &image{bytes.Clone(d.images[base].data), d.images[base].position}
+	for record := range d.listRecords(base, txid) {
+		require.Equal(d.t, replayed.position.PageCount, record.PageCount)
+		for _, pagePatch := range record.Patches {
+			page := replayed.data[int(pagePatch.Page-1)*replayed.PageSize():][:replayed.PageSize()]
+			require.NoError(d.t, patch.Apply(page, bytes.Clone(page), pagePatch.Data))
+		}
+		replayed.position = record.Position
+	}
+	return replayed, nil
 }
 
 func (d *tenant) newOptions() undo.Options {

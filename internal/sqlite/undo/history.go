@@ -3,9 +3,10 @@ package undo
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"iter"
-	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/base/progress"
 	"bilberry.dev/bilberry/internal/base/resource"
+	"bilberry.dev/bilberry/internal/format/commitlog"
 	"bilberry.dev/bilberry/internal/sqlite/rowdiff"
 )
 
@@ -23,6 +25,8 @@ type History interface {
 	FindJump(after, through chain.Txid) (from, to chain.Txid, found bool)
 	// ReadRecords yields the commits after txid after, up to through, which have no jump.
 	ReadRecords(ctx context.Context, after, through chain.Txid) chain.Records
+	// OpenLatest returns the latest state, whose pages are local.
+	OpenLatest(ctx context.Context) (ClosablePages, error)
 	// OpenPages returns the state at txid.
 	OpenPages(ctx context.Context, txid chain.Txid) (ClosablePages, error)
 }
@@ -38,12 +42,13 @@ const (
 	overlayBytes = 32 << 20
 	// windowBytes bounds the pages of the commits that are read ahead. A larger commit is compared in its stored states.
 	windowBytes         = 4 << 20
-	prefetchConcurrency = 32
-	// The write lock is taken once a round of catching up was as short as shortRoundDuration.
+	prefetchConcurrency = 128
+	// The write lock is taken once a round of catching up was as short as shortRoundDuration. If the rounds
+	// stop getting shorter, it is taken after one of up to maxRoundDuration.
 	shortRoundDuration = 10 * time.Millisecond
-	// After maxRoundCount rounds, a round may take maxRoundDuration.
-	maxRoundCount    = 20
-	maxRoundDuration = time.Second
+	maxRoundDuration   = time.Second
+	// maxSlowRoundCount is the number of rounds that may be no shorter than the one before.
+	maxSlowRoundCount = 3
 )
 
 // historyScan marks the staged rows that later commits have written. Their current values do not
@@ -58,6 +63,8 @@ type historyScan struct {
 	// stored is the base of current, unless that is the last reverted commit.
 	stored  ClosablePages
 	schemas rowdiff.SchemaCache
+	// leaves has the tables of the stages as the last full comparison found them. It is nil before that, and with an R-tree.
+	leaves *rowdiff.LeafComparer
 
 	window          []loggedCommit
 	windowPageCount int
@@ -68,6 +75,8 @@ type loggedCommit struct {
 	position chain.Position
 	patches  []chain.PagePatch
 	pages    []uint32
+	// isUnrelated is set if its summary shows that it has changed neither the schema nor a staged table.
+	isUnrelated bool
 }
 
 func (r *revert) newHistoryScan(history History) *historyScan {
@@ -77,13 +86,24 @@ func (r *revert) newHistoryScan(history History) *historyScan {
 }
 
 func (h *historyScan) setBase(base chain.PageSource) {
-	h.current = &replayedState{overlay: newPageOverlay(base, overlayBytes), position: base.Position()}
+	h.current = &replayedState{overlay: newPageOverlay(base), position: base.Position()}
 }
 
-func (h *historyScan) close() {
+// replaceBase continues the replay from stored, which h then owns.
+func (h *historyScan) replaceBase(stored ClosablePages) {
+	h.closeBase()
+	h.stored = stored
+	h.setBase(stored)
+}
+
+func (h *historyScan) closeBase() {
 	if h.stored != nil {
 		_ = h.stored.Close() // It was only read.
 	}
+}
+
+func (h *historyScan) close() {
+	h.closeBase()
 	h.memory.Release()
 }
 
@@ -92,14 +112,24 @@ func (h *historyScan) isNeeded() bool {
 }
 
 // catchUp compares the commits so far while writers go on, until few remain for finish.
+// Only the first round reads pages from the store.
 func (h *historyScan) catchUp() {
-	for round := 1; h.isNeeded(); round++ {
+	for slowRoundCount, previousDuration := 0, time.Duration(math.MaxInt64); h.isNeeded(); {
 		startTime := time.Now()
-		h.compareThrough(h.getTxid())
-		switch duration := time.Since(startTime); {
-		case duration <= shortRoundDuration || round >= maxRoundCount && duration <= maxRoundDuration:
+		latest, err := h.history.OpenLatest(h.ctx)
+		if h.setError(err); err != nil {
 			return
-		case round >= maxRoundCount:
+		}
+		h.compareThrough(latest.Position().Txid)
+		h.replaceBase(latest)
+		duration := time.Since(startTime)
+		if duration >= previousDuration {
+			slowRoundCount++
+		}
+		switch previousDuration = duration; {
+		case duration <= shortRoundDuration || slowRoundCount > 0 && duration <= maxRoundDuration:
+			return
+		case slowRoundCount >= maxSlowRoundCount:
 			h.setError(failure.Errorf(failure.Unavailable, "the database is unchanged, because it commits faster than a revert "+
 				"compares the commits; repeat the call later, or set values_only"))
 		}
@@ -161,11 +191,11 @@ func (h *historyScan) compareRecords(lastTxid chain.Txid) {
 		if !record.Final {
 			continue
 		}
-		commit.position = record.Position
+		commit.position, commit.isUnrelated = record.Position, h.isUnrelated(record.Summary)
 		h.window, h.windowPageCount, commit = append(h.window, commit), h.windowPageCount+len(commit.pages), loggedCommit{}
 		if h.windowPageCount >= windowLimit {
 			h.compareWindow()
-			progress.Report(h.ctx, "later commits", 0, 0)
+			progress.Report(h.ctx, fmt.Sprintf("compare later commits, %d to go", lastTxid-record.Txid), 0, 0)
 		}
 	}
 	h.compareWindow()
@@ -183,63 +213,89 @@ func explainHistoryError(err error) error {
 	return err
 }
 
+// isUnrelated does not rely on the row counts of virtual tables, which may appear under other names.
+// A commit without any counted row may be a VACUUM.
+func (h *historyScan) isUnrelated(summary chain.Summary) bool {
+	changes, _ := commitlog.DecodeChanges(summary.Changes)
+	return len(changes.Tables) > 0 && !changes.IsSchemaChanged && !slices.ContainsFunc(h.stages, func(t *stage) bool {
+		return t.index != nil || slices.ContainsFunc(changes.Tables, func(changed commitlog.Table) bool { return isSameName(changed.Name, t.name) })
+	})
+}
+
+func (c loggedCommit) isLarge() bool { return len(c.patches) < len(c.pages) }
+
 // compareWindow reads the pages that the commits of the window change concurrently, and compares each commit.
 func (h *historyScan) compareWindow() {
-	overlay, pageSize := h.current.overlay, h.current.PageSize()
-	absentPages := map[uint32]bool{}
+	overlay := h.current.overlay
+	var absentPages []uint32
 	for _, commit := range h.window {
-		for _, pagePatch := range commit.patches {
-			if len(commit.patches) == len(commit.pages) && overlay.findImage(pagePatch.Page) == nil {
-				absentPages[pagePatch.Page] = true
+		for index := 0; !commit.isLarge() && !commit.isUnrelated && index < len(commit.pages); index++ {
+			if page, _ := overlay.findPage(commit.pages[index]); page.image == nil {
+				absentPages = append(absentPages, commit.pages[index])
 			}
 		}
 	}
-	h.setError(h.memory.Resize(int64((overlay.countImages() + 3*min(h.windowPageCount, 2*windowBytes/pageSize)) * pageSize)))
+	slices.Sort(absentPages)
+	// Each page of the window has a patch and two images.
+	h.setError(h.memory.Resize(int64(overlay.sizeBytes + 3*min(h.windowPageCount*h.current.PageSize(), 2*windowBytes))))
 	if h.err == nil {
-		h.setError(explainHistoryError(parallel.ForEach(h.ctx, slices.Sorted(maps.Keys(absentPages)), prefetchConcurrency,
+		h.setError(explainHistoryError(parallel.ForEach(h.ctx, slices.Compact(absentPages), prefetchConcurrency,
 			func(ctx context.Context, number uint32) error {
 				_, err := overlay.readImage(ctx, number)
 				return err
 			})))
 	}
-	for index, commit := range h.window {
-		isOverlayFull := index == len(h.window)-1 && overlay.countImages() >= overlay.cacheLimit
-		if h.err == nil {
-			h.setError(explainHistoryError(h.compareCommit(commit, isOverlayFull)))
+	for index := 0; index < len(h.window) && h.err == nil; index++ {
+		commit := h.window[index]
+		isOverlayFull := index == len(h.window)-1 && h.current.overlay.sizeBytes >= overlayBytes-windowBytes
+		if isOverlayFull || commit.isLarge() {
+			h.setError(explainHistoryError(h.compareStoredCommit(commit)))
+		} else {
+			h.setError(explainHistoryError(h.replayCommit(commit)))
 		}
 	}
 	h.window, h.windowPageCount = nil, 0
 }
 
-// compareCommit advances h.current by one commit, to a stored state if that is large or needsNewBase is set.
-func (h *historyScan) compareCommit(commit loggedCommit, needsNewBase bool) error {
-	if needsNewBase || len(commit.patches) < len(commit.pages) {
-		return h.compareStoredCommit(commit)
+// replayCommit advances h.current by one commit.
+func (h *historyScan) replayCommit(commit loggedCommit) error {
+	if commit.isUnrelated {
+		h.current = h.current.skipCommit(commit)
+		return nil
 	}
-	next, err := h.current.overlay.applyPatches(h.ctx, commit.position, commit.patches)
+	next, err := h.current.applyCommit(h.ctx, commit)
 	if err != nil {
 		return err
 	}
-	if err := h.compareStates(next, slices.Values(commit.pages)); err != nil {
-		return err
+	var changes [][]rowdiff.Change
+	var isComplete bool
+	if h.leaves != nil {
+		changes, isComplete, err = h.leaves.CompareCommit(h.ctx, next, next.changed)
 	}
-	next.overlay.absorb(h.current, next)
+	if err == nil && !isComplete {
+		err = h.compareStates(next, slices.Values(commit.pages))
+	}
+	for index, tableChanges := range changes {
+		for _, change := range tableChanges {
+			h.markLaterChange(h.stages[index], change, commit.position.Txid)
+		}
+	}
+	h.current.absorb(next)
 	h.current = next
-	return nil
+	return err
 }
 
+// compareStoredCommit is replayCommit without patches.
 func (h *historyScan) compareStoredCommit(commit loggedCommit) error {
 	stored, err := h.history.OpenPages(h.ctx, commit.position.Txid)
 	if err != nil {
 		return err
 	}
-	err = h.compareStates(stored, slices.Values(commit.pages))
-	if h.stored != nil {
-		_ = h.stored.Close() // It was only read.
+	defer h.replaceBase(stored)
+	if commit.isUnrelated {
+		return nil
 	}
-	h.stored = stored
-	h.setBase(stored)
-	return err
+	return h.compareStates(stored, slices.Values(commit.pages))
 }
 
 // compareStates marks the staged rows in which next differs from h.current.
@@ -251,15 +307,19 @@ func (h *historyScan) compareStates(next chain.PageSource, changedPages iter.Seq
 		return err
 	}
 	defer diff.Close()
-	pairs := diff.ListTables()
-	for _, t := range h.stages {
-		switch pair := h.findPair(t, pairs, next.Position().Txid); {
-		case pair == nil:
+	pairs, stagedPairs := diff.ListTables(), make([]*rowdiff.TablePair, len(h.stages))
+	for index, t := range h.stages {
+		switch stagedPairs[index] = h.findPair(t, pairs, next.Position().Txid); {
+		case stagedPairs[index] == nil:
+			return nil // The revert is refused.
 		case t.isSpatial():
 			h.markLaterSpatialChanges(t, diff, next)
-		case diff.MayDiffer(pair):
-			h.markLaterChanges(t, diff, pair, next)
+		case diff.MayDiffer(stagedPairs[index]):
+			h.markLaterChanges(t, diff, stagedPairs[index], next)
 		}
+	}
+	if !slices.ContainsFunc(h.stages, (*stage).isSpatial) {
+		h.leaves = diff.NewLeafComparer(stagedPairs)
 	}
 	return nil
 }

@@ -79,26 +79,30 @@ func (h *historyScan) isVacuum(diff *rowdiff.Diff, next chain.PageSource) bool {
 
 // markLaterChanges records the keys of t that the commit that leads to next has written.
 func (h *historyScan) markLaterChanges(t *stage, diff *rowdiff.Diff, pair *rowdiff.TablePair, next chain.PageSource) {
-	layout, txid := t.getLayout(pair), next.Position().Txid
-	isVacuum := t.mayBeRenumbered() && h.isVacuum(diff, next)
+	txid, isVacuum := next.Position().Txid, t.mayBeRenumbered() && h.isVacuum(diff, next)
 	h.visitChanges(diff, pair, func(change rowdiff.Change) {
 		if isVacuum {
 			h.refuseTable(t, fmt.Sprintf("it has no key, and the VACUUM of txid %d renumbered its rows", txid))
 		}
-		mask := layout.findChangedColumns(change, h.request.MergeColumns)
-		if mask == 0 {
-			return
-		}
-		t.row = append(t.row[:0], newInteger(int64(txid)), newInteger(mask))
-		t.laterKeys.addRow(append(t.row, change.Key...))
-		if t.primaryKey != nil && change.After != nil {
-			for _, position := range layout.primaryKey {
-				t.row = append(t.row, change.After[position])
-			}
-			t.row[1] = newInteger(allColumns)
-			t.laterPrimaryKeys.addRow(t.row)
-		}
+		h.markLaterChange(t, change, txid)
 	})
+}
+
+func (h *historyScan) markLaterChange(t *stage, change rowdiff.Change, txid chain.Txid) {
+	layout := t.getLayout(change.Table)
+	mask := layout.findChangedColumns(change, h.request.MergeColumns)
+	if mask == 0 {
+		return
+	}
+	t.row = append(t.row[:0], newInteger(int64(txid)), newInteger(mask))
+	t.laterKeys.addRow(append(t.row, change.Key...))
+	if t.primaryKey != nil && change.After != nil {
+		t.row[1] = newInteger(allColumns)
+		for _, position := range layout.primaryKey {
+			t.row = append(t.row, change.After[position])
+		}
+		t.laterPrimaryKeys.addRow(t.row)
+	}
 }
 
 // findChangedColumns returns the mask of the staged changes with which change conflicts. The values

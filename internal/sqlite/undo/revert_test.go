@@ -1,6 +1,7 @@
 package undo_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -243,6 +244,23 @@ func TestWritersGoOnUntilThePastIsRead(t *testing.T) {
 	report := d.revert(2, skipConflicts)
 	require.Equal(t, []string{`c {"id":2} changed`}, describeConflicts(report))
 	require.Equal(t, laterTxid, report.Conflicts[0].Txid)
+}
+
+// TestLongHistoryOfSmallCommits has more changed pages than the replay keeps, in commits to the reverted table and to another.
+func TestLongHistoryOfSmallCommits(t *testing.T) {
+	d := openTenant(t, enginetest.Options{PageSize: 65536}, "CREATE TABLE t(id INTEGER PRIMARY KEY, v, padding); CREATE TABLE other(id INTEGER PRIMARY KEY, v);"+
+		series+"INSERT INTO t SELECT n, 'good', zeroblob(15000) FROM s; INSERT INTO other SELECT id, 0 FROM t", "UPDATE t SET v = 'none' WHERE id % 5 = 0")
+	d.omitsImages = true
+	for _, value := range []string{"next", "none"} {
+		for id := 3; id <= 3000; id += 3 {
+			d.commit(fmt.Sprintf("UPDATE t SET v = iif(id %% 5, v || '.', '%s') WHERE id = %d", value, id))
+			d.commit(fmt.Sprintf("UPDATE other SET v = v + 1 WHERE id = %d", id))
+		}
+	}
+	report := d.revert(2, skipConflicts)
+	require.EqualValues(t, 200, report.ConflictCount)
+	require.Equal(t, "200 0", d.query("SELECT count(*), sum(id % 15) FROM t WHERE v = 'none'"))
+	require.Positive(t, d.openedPointCount)
 }
 
 func TestEarlierOrphansAreNoConflict(t *testing.T) {
