@@ -9,8 +9,11 @@ import (
 	"github.com/ncruces/go-sqlite3"
 )
 
-// maintenanceCacheDivisor divides Limits.MemoryBytes into the page cache of each database of a maintenance session.
-const maintenanceCacheDivisor = 16
+// The page caches of a maintenance session are Limits.MemoryBytes divided by these.
+const (
+	mainCacheDivisor      = 16
+	temporaryCacheDivisor = 4
+)
 
 // Maintenance configures a session whose statements the node itself writes.
 type Maintenance struct {
@@ -32,9 +35,10 @@ func (s *Session) StartMaintenance(ctx context.Context, maintenance Maintenance)
 		c.setForeignKeys(false)
 		_, triggerError := c.sqlite.Config(sqlite3.DBCONFIG_ENABLE_TRIGGER, false)
 		_, defensiveError := c.sqlite.Config(sqlite3.DBCONFIG_DEFENSIVE, false)
-		cacheKiB := s.database.options.Limits.MemoryBytes / maintenanceCacheDivisor >> 10
+		memoryKiB := s.database.options.Limits.MemoryBytes >> 10
 		return errors.Join(triggerError, defensiveError,
-			c.executeInternal(fmt.Sprintf("PRAGMA main.cache_size=-%d; PRAGMA temp.cache_size=-%[1]d", cacheKiB)))
+			c.executeInternal(fmt.Sprintf("PRAGMA main.cache_size=-%d; PRAGMA temp.cache_size=-%d",
+				memoryKiB/mainCacheDivisor, memoryKiB/temporaryCacheDivisor)))
 	})
 }
 

@@ -14,6 +14,9 @@ type tableCopy struct {
 	rowCount   int64
 }
 
+// insertInto overrides the conflict clauses of a table, which could drop a row. Unlike ABORT, it needs no statement journal.
+const insertInto = "INSERT OR ROLLBACK INTO "
+
 // progressRowCount is the number of rows between two progress reports.
 const progressRowCount = 1024
 
@@ -24,8 +27,10 @@ func (s *session) stageTable(past *pastState, diff *rowdiff.Diff, pair *rowdiff.
 		return staged
 	}
 	s.execute(past.schema.findObject(pair.Name, kindTable).qualify("temp"))
-	// ABORT overrides the conflict clauses of the table, which could drop a row.
-	rows := batch{session: s, prefix: "INSERT OR ABORT INTO temp." + quote(pair.Name) + "(" + joinNames("", staged.listWrittenNames()) + ") VALUES "}
+	// One transaction writes each page of an index once, and journals none of them.
+	s.execute("BEGIN")
+	defer s.execute("COMMIT")
+	rows := batch{session: s, prefix: insertInto + "temp." + quote(pair.Name) + "(" + joinNames("", staged.listWrittenNames()) + ") VALUES "}
 	var row []engine.Value
 	var copiedBytes int64
 	s.visitChanges(diff, pair, func(change rowdiff.Change) {
@@ -70,14 +75,14 @@ func (s *session) writeCopy(staged *tableCopy, target string) {
 	from, to := "temp."+quote(staged.stagedName), "main."+quote(target)
 	// SQLite copies records only for SELECT *, which cannot have generated columns. It keeps hidden rowids only if there is an index.
 	if !staged.hasGeneratedColumns && (!staged.hasHiddenRowID || staged.hasIndex) {
-		s.execute("INSERT OR ABORT INTO " + to + " SELECT * FROM " + from)
+		s.execute(insertInto + to + " SELECT * FROM " + from)
 		if !staged.hasHiddenRowID || s.hasSameRowIDRange(staged.key[0].name, from, to) {
 			return
 		}
 		s.execute("DELETE FROM " + to)
 	}
 	names := joinNames("", staged.listWrittenNames())
-	s.execute("INSERT OR ABORT INTO " + to + "(" + names + ") SELECT " + names + " FROM " + from)
+	s.execute(insertInto + to + "(" + names + ") SELECT " + names + " FROM " + from)
 }
 
 // hasSameRowIDRange detects that a copy has numbered its rows from 1.
