@@ -51,6 +51,11 @@ func (f *fixture) countPlans(tenant string) (counts string) {
 
 func TestRevertIsAtomicWhenItsOwnerIsKilled(t *testing.T) {
 	isLog := func(call memfs.Call) bool { return strings.Contains(call.Path, "/log/") }
+	expectedPlans := map[string][]string{
+		"while it reads the past":       {unrevertedPlans},
+		"while it writes its commit":    {unrevertedPlans, revertedPlans},
+		"once a replica has its commit": {revertedPlans},
+	}
 	for moment, arm := range map[string]func(f *fixture, kill func()){
 		"while it reads the past": func(f *fixture, kill func()) {
 			f.hook.Store(new(storeHook(func(machine *cluster.Machine, method, key string) {
@@ -93,8 +98,7 @@ func TestRevertIsAtomicWhenItsOwnerIsKilled(t *testing.T) {
 				f.requireCode(failure.OutcomeUnknown, err)
 				f.waitForFailover(f.owner)
 				plans := f.countPlans(name)
-				t.Log(plans)
-				require.Contains(t, []string{unrevertedPlans, revertedPlans}, plans)
+				require.Contains(t, expectedPlans[moment], plans)
 
 				repeated, err := f.admin.RevertCommits(f.ctx, name, skippingRevert)
 				require.NoError(t, err)
