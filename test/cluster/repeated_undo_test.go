@@ -46,7 +46,7 @@ func TestRepeatedTableRestoreKeepsTheWritesAfterTheFirst(t *testing.T) {
 	require.Equal(t, status.CommitTxid, f.waitForStatus("shop").CommitTxid)
 	require.Len(t, f.execute("shop", "SELECT 1 FROM items WHERE payload = 'later'").Rows, 1)
 
-	audit, err := os.ReadFile(filepath.Join(owner.DataDirectory, "audit.log"))
+	audit, err := os.ReadFile(filepath.Join(owner.DataDir, "audit.log"))
 	require.NoError(t, err)
 	require.Regexp(t, `"action":"restore_table".*"outcome":"ok".*"txid":3,"undo_txid":2`, string(audit))
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"sync/atomic"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/format/btree"
@@ -30,7 +31,7 @@ type LeafComparer struct {
 func (d *Diff) NewLeafComparer(tables []*TablePair) *LeafComparer {
 	c := &LeafComparer{state: &state{header: d.states[toSide].header}}
 	for _, pair := range tables {
-		rows := &frontier{state: c.state, table: pair.After}
+		rows := &frontier{state: c.state, table: pair.After, leafDepth: new(atomic.Uint32)}
 		c.mergers = append(c.mergers, &merger{pair: matchColumns(pair.After, pair.After), frontiers: [sideCount]*frontier{rows, rows}})
 	}
 	return c
@@ -97,14 +98,14 @@ func (c *LeafComparer) isLeafOf(ctx context.Context, m *merger, number uint32, l
 		return false, nil // It is a free page, or belongs to a tree with shorter keys.
 	}
 	current := f.table.rootPage
-	for depth := uint8(1); err == nil && current != number && depth != f.leafDepth && depth <= btree.MaxDepth; depth++ {
+	for depth := uint32(1); err == nil && current != number && depth != f.leafDepth.Load() && depth <= btree.MaxDepth; depth++ {
 		var data []byte
 		var page btree.Page
 		if data, err = c.state.readRun(ctx, current, 1); err == nil {
 			page, err = c.state.parsePage(current, data, f.table.HasRowID)
 		}
 		if err != nil || page.IsLeaf() {
-			f.leafDepth = depth
+			f.leafDepth.Store(depth)
 			break
 		}
 		var index int
