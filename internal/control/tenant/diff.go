@@ -103,17 +103,14 @@ func (t *Tenant) resolveDiffPoints(ctx context.Context, from, to chain.Point) (p
 	return positions, cmp.Or(errs[0], errs[1])
 }
 
-// storedDiff is a Diff that owns the pages of its points.
-type storedDiff struct {
-	*rowdiff.Diff
-	pages [2]*restore.Pages
+// pointPair is two open points, and what rowdiff.Options.ChangedPages needs of them.
+type pointPair struct {
+	pages        [2]*restore.Pages
+	changedPages iter.Seq[uint32]
 }
 
-func (d *storedDiff) Close() (err error) {
-	if d.Diff != nil {
-		err = d.Diff.Close()
-	}
-	for _, pages := range d.pages {
+func (p *pointPair) Close() (err error) {
+	for _, pages := range p.pages {
 		if pages != nil {
 			err = errors.Join(err, pages.Close())
 		}
@@ -121,37 +118,54 @@ func (d *storedDiff) Close() (err error) {
 	return err
 }
 
-// openStoredDiff requires a ctx that lasts until the result is closed.
-func (t *Tenant) openStoredDiff(ctx context.Context, positions [2]chain.Position, table string) (*storedDiff, error) {
-	pageOptions, diff := t.newPastPageOptions(ctx), &storedDiff{}
-	options := rowdiff.Options{
-		Table: table, ComputesVirtualColumns: true, Engine: t.newEngineOptions(), Memory: t.host.Resources.Memory, Throttle: pageOptions.Throttle,
-	}
+func (t *Tenant) openPointPair(ctx context.Context, positions [2]chain.Position, options restore.PageOptions) (*pointPair, error) {
+	pair := &pointPair{}
 	loads, loadContext := errgroup.WithContext(ctx)
 	for index, position := range positions {
 		loads.Go(func() (err error) {
-			diff.pages[index], err = t.openPastPages(loadContext, position, pageOptions)
+			pair.pages[index], err = t.openPastPages(loadContext, position, options)
 			return err
 		})
 	}
-	loads.Go(func() (err error) {
-		var pages []iter.Seq[uint32]
-		pages, err = t.listPagesBetween(objectstore.WithUrgentReads(loadContext), positions[0].Txid, positions[1].Txid)
-		options.ChangedPages = concatenatePages(pages...)
+	loads.Go(func() error {
+		pages, err := t.listPagesBetween(objectstore.WithUrgentReads(loadContext), positions[0].Txid, positions[1].Txid)
 		if errors.Is(err, restore.ErrNeedsFullRestore) || failure.CodeOf(err) == failure.PointExpired {
-			options.ChangedPages, err = nil, nil // Every row is compared.
+			return nil // Every row is compared.
 		}
+		pair.changedPages = concatenatePages(pages...)
 		return err
 	})
-	err := loads.Wait()
-	if err == nil {
-		diff.Diff, err = rowdiff.Open(ctx, diff.pages[0], diff.pages[1], options)
-	}
-	if err != nil {
-		_ = diff.Close() // err is the cause.
+	if err := loads.Wait(); err != nil {
+		_ = pair.Close() // err is the cause.
 		return nil, err
 	}
-	return diff, nil
+	return pair, nil
+}
+
+// storedDiff is a Diff that owns the pages of its points.
+type storedDiff struct {
+	*rowdiff.Diff
+	points *pointPair
+}
+
+func (d *storedDiff) Close() error { return errors.Join(d.Diff.Close(), d.points.Close()) }
+
+// openStoredDiff requires a ctx that lasts until the result is closed.
+func (t *Tenant) openStoredDiff(ctx context.Context, positions [2]chain.Position, table string) (*storedDiff, error) {
+	pageOptions := t.newPastPageOptions(ctx)
+	points, err := t.openPointPair(ctx, positions, pageOptions)
+	if err != nil {
+		return nil, err
+	}
+	diff, err := rowdiff.Open(ctx, points.pages[0], points.pages[1], rowdiff.Options{
+		Table: table, ChangedPages: points.changedPages, ComputesVirtualColumns: true,
+		Engine: t.newEngineOptions(), Memory: t.host.Resources.Memory, Throttle: pageOptions.Throttle,
+	})
+	if err != nil {
+		_ = points.Close() // err is the cause.
+		return nil, err
+	}
+	return &storedDiff{diff, points}, nil
 }
 
 // listPagesBetween returns the pages that the transactions on the path between two txids have patched.

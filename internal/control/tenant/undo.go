@@ -1,12 +1,8 @@
 package tenant
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/adminapi"
@@ -31,33 +27,16 @@ func (t *Tenant) Revert(
 		if latest := t.log.Head().Txid; last > latest {
 			return failure.Errorf(failure.NotBackedUp, "tenant %q has no txid %d: its latest commit is txid %d", t.name, last, latest)
 		}
-		var states [2]*restore.Pages
-		var commits undo.Commits
-		var reads errgroup.Group
-		for side, txid := range [2]chain.Txid{first - 1, last} {
-			reads.Go(func() (err error) {
-				states[side], err = t.openUndoPoint(ctx, chain.AtTxid(txid))
-				return err
-			})
-		}
-		var listError error
-		reads.Go(func() error {
-			commits.ChangedPages, listError = t.listChangedPages(ctx, first-1, last)
-			return nil
-		})
-		err := reads.Wait()
-		for _, state := range states {
-			if state != nil {
-				defer state.Close()
-			}
-		}
-		if errors.Is(listError, restore.ErrNeedsFullRestore) || failure.CodeOf(listError) == failure.PointExpired {
-			commits.ChangedPages, listError = nil, nil // Every row is compared.
-		}
-		if err = cmp.Or(err, listError); err != nil {
+		positions, err := t.resolveDiffPoints(ctx, chain.AtTxid(first-1), chain.AtTxid(last))
+		if err != nil {
 			return err
 		}
-		commits.Before, commits.After = states[0], states[1]
+		points, err := t.openPointPair(ctx, positions, t.newPastPageOptions(ctx))
+		if err != nil {
+			return err
+		}
+		defer points.Close()
+		commits := undo.Commits{Before: points.pages[0], After: points.pages[1], ChangedPages: points.changedPages}
 		options.StatementTimeout = t.getUndoTimeout(commits.Before, commits.After)
 		result.RevertReport, result.UndoOutcome, err = undo.Revert(ctx, commits, undoHistory{t}, request, options)
 		return err
