@@ -52,9 +52,10 @@ func (f *fixture) countPlans(tenant string) (counts string) {
 func TestRevertIsAtomicWhenItsOwnerIsKilled(t *testing.T) {
 	isLog := func(call memfs.Call) bool { return strings.Contains(call.Path, "/log/") }
 	expectedPlans := map[string][]string{
-		"while it reads the past":       {unrevertedPlans},
-		"while it writes its commit":    {unrevertedPlans, revertedPlans},
-		"once a replica has its commit": {revertedPlans},
+		"while it reads the past":          {unrevertedPlans},
+		"while it writes its commit":       {unrevertedPlans, revertedPlans},
+		"while it replicates its commit":   {unrevertedPlans, revertedPlans},
+		"between its commit and its reply": {revertedPlans},
 	}
 	for moment, arm := range map[string]func(f *fixture, kill func()){
 		"while it reads the past": func(f *fixture, kill func()) {
@@ -72,7 +73,15 @@ func TestRevertIsAtomicWhenItsOwnerIsKilled(t *testing.T) {
 				return nil
 			})))
 		},
-		"once a replica has its commit": func(f *fixture, kill func()) {
+		"between its commit and its reply": func(f *fixture, kill func()) {
+			f.fileHook.Store(new(fileHook(func(machine *cluster.Machine, call memfs.Call) error {
+				if machine == f.owner && strings.HasSuffix(call.Path, "audit.log") && strings.Contains(string(call.Data), `"undo_txid"`) {
+					kill()
+				}
+				return nil
+			})))
+		},
+		"while it replicates its commit": func(f *fixture, kill func()) {
 			var replicatedBytes atomic.Int64
 			f.fileHook.Store(new(fileHook(func(machine *cluster.Machine, call memfs.Call) error {
 				if machine != f.owner && replicatedBytes.Add(int64(len(call.Data))) > 3000*500 && call.Operation == memfs.Sync {
