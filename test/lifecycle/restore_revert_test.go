@@ -74,8 +74,9 @@ func TestRevertIsAtomicWhenItsOwnerIsKilled(t *testing.T) {
 			})))
 		},
 		"between its commit and its reply": func(f *fixture, kill func()) {
+			var auditRecordCount atomic.Int64
 			f.fileHook.Store(new(fileHook(func(machine *cluster.Machine, call memfs.Call) error {
-				if machine == f.owner && strings.HasSuffix(call.Path, "audit.log") && strings.Contains(string(call.Data), `"undo_txid"`) {
+				if machine == f.owner && strings.HasSuffix(call.Path, "audit.log") && call.Operation == memfs.Sync && auditRecordCount.Add(1) == 2 {
 					kill()
 				}
 				return nil

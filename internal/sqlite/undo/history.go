@@ -47,6 +47,8 @@ const (
 	// stop getting shorter, it is taken after one of up to maxRoundDuration.
 	shortRoundDuration = 10 * time.Millisecond
 	maxRoundDuration   = time.Second
+	// finishTimeout bounds the wait for the store under the write lock.
+	finishTimeout = 20 * time.Second
 	// maxSlowRoundCount is the number of rounds that may be no shorter than the one before.
 	maxSlowRoundCount = 3
 )
@@ -139,7 +141,14 @@ func (h *historyScan) catchUp() {
 // finish compares the remaining commits under the write lock.
 func (h *historyScan) finish(lastTxid chain.Txid) {
 	if h.isNeeded() {
+		callCtx := h.ctx
+		ctx, cancel := context.WithTimeout(callCtx, finishTimeout)
+		defer cancel()
+		h.ctx = ctx
 		h.compareThrough(lastTxid)
+		if h.ctx = callCtx; h.err != nil && ctx.Err() != nil {
+			h.err = failure.Errorf(failure.Unavailable, "the database is unchanged, because its last commits were not read within %s: %v", finishTimeout, h.err)
+		}
 		return
 	}
 	for _, t := range h.stages {

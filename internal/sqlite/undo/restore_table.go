@@ -146,6 +146,7 @@ func (r *tableRestore) planPastIndex(plan *restorePlan, past, current *searchInd
 
 // stageTables copies the rows of the past state into the temporary database.
 func (r *tableRestore) stageTables(plan restorePlan) {
+	r.execute("PRAGMA ignore_check_constraints = ON") // An imported table may have had rows that violate one.
 	r.stagePastTable(r.source.name)
 	for _, index := range plan.copiedIndexes {
 		r.stagePastTable(index.name)

@@ -71,6 +71,15 @@ func TestReplacementKeepsChildrenAndTheSequence(t *testing.T) {
 	d.checkIntegrity()
 }
 
+func TestRowsThatViolatedACheckReturnAsTheyWere(t *testing.T) {
+	d := openTenant(t, enginetest.Options{})
+	d.run("PRAGMA ignore_check_constraints = ON")
+	d.commit("CREATE TABLE t(a CHECK (a > 0)); INSERT INTO t VALUES (-1)")
+	d.commit("DROP TABLE t")
+	d.requireRestore(adminapi.RestoreTableRequest{Table: "t"})
+	require.Equal(t, "-1", d.query("SELECT * FROM t"))
+}
+
 func TestOrphansNeedPermission(t *testing.T) {
 	d := openTenant(t, enginetest.Options{}, family, "DELETE FROM p WHERE id = 1")
 	request := adminapi.RestoreTableRequest{Table: "c", NewName: "old"}

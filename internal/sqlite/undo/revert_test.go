@@ -1,9 +1,13 @@
 package undo_test
 
 import (
+	"errors"
 	"fmt"
+	"path/filepath"
+	"strings"
 	"testing"
 
+	"github.com/ncruces/go-sqlite3"
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
@@ -261,6 +265,32 @@ func TestLongHistoryOfSmallCommits(t *testing.T) {
 	require.EqualValues(t, 200, report.ConflictCount)
 	require.Equal(t, "200 0", d.query("SELECT count(*), sum(id % 15) FROM t WHERE v = 'none'"))
 	require.Positive(t, d.openedPointCount)
+}
+
+func TestTextOfAUTF16DatabaseIsExact(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "utf16.db")
+	file, err := sqlite3.Open(path)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(file.Exec(`PRAGMA encoding = 'UTF-16be';
+		CREATE TABLE t(k TEXT PRIMARY KEY, v) WITHOUT ROWID; INSERT INTO t VALUES ('é', '😀'), ('€', x'00ff'), ('😀', '')`), file.Close()))
+	d := openTenant(t, enginetest.Options{ImportPath: path})
+	expected := d.query("SELECT * FROM t")
+	d.revert(d.commit("UPDATE t SET v = 1 WHERE k = 'é'; DELETE FROM t WHERE k != 'é'"), failOnConflict)
+	require.Equal(t, expected, d.query("SELECT * FROM t"))
+	_, err = d.restoreTable(0, adminapi.RestoreTableRequest{Table: "t", NewName: "copy"})
+	require.NoError(t, err)
+	require.Equal(t, expected, d.query("SELECT * FROM copy"))
+}
+
+func TestWideTable(t *testing.T) {
+	columns := make([]string, 900)
+	for index := range columns {
+		columns[index] = fmt.Sprintf("c%d DEFAULT %[1]d", index)
+	}
+	d := openTenant(t, enginetest.Options{}, "CREATE TABLE t("+strings.Join(columns, ", ")+"); INSERT INTO t(c0) VALUES (1), (2), (3)")
+	expected := d.query("SELECT * FROM t")
+	d.revert(d.commit("UPDATE t SET c899 = 0, c70 = 0 WHERE c0 = 1; UPDATE t SET c1 = 0; DELETE FROM t WHERE c0 = 3"), adminapi.RevertRequest{MergeColumns: true})
+	require.Equal(t, expected, d.query("SELECT * FROM t"))
 }
 
 func TestEarlierOrphansAreNoConflict(t *testing.T) {
