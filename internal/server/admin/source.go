@@ -51,20 +51,20 @@ type Feed interface {
 func (h *Handler) listSourceEndpoints() []gateway.Endpoint {
 	const source, agent = "/v1/tenants/{name}/source", adminapi.AccessAgent
 	return []gateway.Endpoint{
-		{Pattern: "PUT " + source, Name: "register_source", Access: agent, Body: gateway.JSONBody, Serve: h.serveRegistration},
-		{Pattern: "POST " + source + "/page-hashes", Name: "read_page_hashes", Access: agent, Body: gateway.SourceBody,
+		{Pattern: "PUT " + source, Name: "register_source", Role: root, Access: agent, Body: gateway.JSONBody, Serve: h.serveRegistration},
+		{Pattern: "POST " + source + "/page-hashes", Name: "read_page_hashes", Role: root, Access: agent, Body: gateway.SourceBody,
 			Serve: h.routeToReceiver(servePageHashes)},
-		{Pattern: "POST " + source + "/pages", Name: "stage_pages", Access: agent, Body: gateway.SourceBody,
+		{Pattern: "POST " + source + "/pages", Name: "stage_pages", Role: root, Access: agent, Body: gateway.SourceBody,
 			Serve: h.routeToReceiver(serveStagedPages)},
-		{Pattern: "POST " + source + "/transactions", Name: "commit_transactions", Access: agent, Body: gateway.SourceBody,
+		{Pattern: "POST " + source + "/transactions", Name: "commit_transactions", Role: root, Access: agent, Body: gateway.SourceBody,
 			Serve: h.routeToReceiver(serveBatch)},
-		{Pattern: "POST " + source + "/cutover-report", Name: "report_cutover", Access: agent, Body: gateway.JSONBody,
+		{Pattern: "POST " + source + "/cutover-report", Name: "report_cutover", Role: root, Access: agent, Body: gateway.JSONBody,
 			Serve: h.routeToOwner(h.serveCutoverReport)},
-		{Pattern: "POST /v1/sources/heartbeat", Name: "send_heartbeat", Access: agent, Body: gateway.SourceBody, Serve: h.serveHeartbeat},
-		{Pattern: "POST /v1/tenants/{name}/cutover", Name: "cutover", Body: gateway.JSONBody, Serve: h.routeToOwner(h.serveCutover)},
-		{Pattern: "POST /v1/agent-tokens", Name: "create_agent_token", Body: gateway.JSONBody, Serve: h.serveCreateAgentToken},
-		{Pattern: "GET /v1/agent-tokens", Name: "list_agent_tokens", Serve: h.serveAgentTokenList},
-		{Pattern: "POST /v1/agent-tokens/revoke", Name: "revoke_agent_tokens", Body: gateway.JSONBody, Serve: h.serveRevokeAgentTokens},
+		{Pattern: "POST /v1/sources/heartbeat", Name: "send_heartbeat", Role: root, Access: agent, Body: gateway.SourceBody, Serve: h.serveHeartbeat},
+		{Pattern: "POST /v1/tenants/{name}/cutover", Name: "cutover", Role: admin, Body: gateway.JSONBody, Serve: h.routeToOwner(h.serveCutover)},
+		{Pattern: "POST /v1/agent-tokens", Name: "create_agent_token", Role: root, Body: gateway.JSONBody, Serve: h.serveCreateAgentToken},
+		{Pattern: "GET /v1/agent-tokens", Name: "list_agent_tokens", Role: admin, Serve: h.serveAgentTokenList},
+		{Pattern: "POST /v1/agent-tokens/revoke", Name: "revoke_agent_tokens", Role: admin, Body: gateway.JSONBody, Serve: h.serveRevokeAgentTokens},
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"net/http/pprof"
 	"slices"
 
+	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/resource"
@@ -89,7 +90,7 @@ func NewHandler(options Options) *Handler {
 	profilers := map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace}
 	for name, handler := range profilers {
 		entry.RegisterEndpoint(gateway.Endpoint{
-			Pattern: "GET /debug/pprof/" + name, Name: "pprof", Query: []string{"seconds", "debug", "gc"},
+			Pattern: "GET /debug/pprof/" + name, Name: "pprof", Role: adminapi.RoleAdmin, Query: []string{"seconds", "debug", "gc"},
 			Serve: gateway.AdaptHandler(handler),
 		})
 	}

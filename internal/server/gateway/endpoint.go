@@ -32,6 +32,8 @@ type Endpoint struct {
 	Name string
 	// Public routes need no token and are exempt from the request limits.
 	Public bool
+	// Role is the least that a staff token needs. Every route that is not Public states it.
+	Role adminapi.Role
 	// Access is the least that a tenant token needs.
 	Access   adminapi.Access
 	ForkRule ForkRule

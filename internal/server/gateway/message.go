@@ -16,7 +16,7 @@ const messageRoute = "socket-message"
 // RegisterMessageEndpoint sets the handler of the messages of WebSockets, and of those of AuthorizeAtOwner.
 func (g *Gateway) RegisterMessageEndpoint(serve func(*Call) error, answerFailure func(*Call, error) bool) {
 	g.messageEndpoint = Endpoint{
-		Pattern: "POST /db/{name}/" + messageRoute, Name: "socket_message", Access: adminapi.AccessReadOnly,
+		Pattern: "POST /db/{name}/" + messageRoute, Name: "socket_message", Role: adminapi.RoleSupport, Access: adminapi.AccessReadOnly,
 		Body: SQLMessageBody, Serve: serve, AnswerFailure: answerFailure,
 	}
 	g.RegisterEndpoint(g.messageEndpoint)

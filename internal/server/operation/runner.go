@@ -48,7 +48,7 @@ func NewRunner(entry *gateway.Gateway, store Store) *Runner {
 // ListEndpoints returns the route by which a client polls an operation.
 func (r *Runner) ListEndpoints() []gateway.Endpoint {
 	return []gateway.Endpoint{{
-		Pattern: "GET " + operationsPath + "{id}", Name: "get_operation", Access: adminapi.AccessOwner,
+		Pattern: "GET " + operationsPath + "{id}", Name: "get_operation", Role: adminapi.RoleViewer, Access: adminapi.AccessOwner,
 		Query: []string{"wait"}, Serve: r.serveOperation,
 	}}
 }
