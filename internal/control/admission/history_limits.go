@@ -29,6 +29,9 @@ const (
 
 	// maxListingReadCount is the number of concurrent reads of a single listing of forks.
 	maxListingReadCount = 128
+	// A share reads at most maxDiffReadCount runs of pages at once for diffs, and one for each diffReadDescriptors.
+	maxDiffReadCount    = 512
+	diffReadDescriptors = 16
 	// forkDescriptors is a multiple of the store connections and files that the creation of a fork uses at once.
 	forkDescriptors = 32
 )
@@ -37,8 +40,9 @@ const (
 type HistoryLimits struct {
 	PointStore, PastSQLStore objectstore.Store
 	largeRestores            *semaphore.Weighted
-	// ForkCreations and ListingStore bound store connections, which no descriptor share covers.
+	// ForkCreations, DiffReads and ListingStore bound store connections, which no descriptor share covers.
 	ForkCreations *semaphore.Weighted
+	DiffReads     *semaphore.Weighted
 	ListingStore  objectstore.Store
 	// runningListings maps a token id to a channel that the end of its listing of forks closes.
 	runningListings sync.Map
@@ -66,6 +70,7 @@ func (h *History) GetLimits(share resource.Owner) *HistoryLimits {
 			PastSQLStore:  limitReadRate(h.store, pastSQLBytesPerSecond),
 			largeRestores: semaphore.NewWeighted(1),
 			ForkCreations: semaphore.NewWeighted(max(1, h.descriptors.GetUsage().Capacity/forkDescriptors)),
+			DiffReads:     semaphore.NewWeighted(min(max(1, h.descriptors.GetUsage().Capacity/diffReadDescriptors), maxDiffReadCount)),
 			ListingStore:  objectstore.LimitReads(h.store, maxListingReadCount, math.MaxInt64),
 		})
 	}

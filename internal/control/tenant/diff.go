@@ -160,6 +160,7 @@ func (t *Tenant) openStoredDiff(ctx context.Context, positions [2]chain.Position
 	diff, err := rowdiff.Open(ctx, points.pages[0], points.pages[1], rowdiff.Options{
 		Table: table, ChangedPages: points.changedPages, ComputesVirtualColumns: true,
 		Engine: t.newEngineOptions(), Memory: t.host.Resources.Memory, Throttle: pageOptions.Throttle,
+		ReadSlots: t.host.history.GetLimits(t.share).DiffReads,
 	})
 	if err != nil {
 		_ = points.Close() // err is the cause.

@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
@@ -37,6 +38,8 @@ type Options struct {
 	// Memory, if not nil, provides the buffers of pages and rows.
 	Memory   *resource.Pool
 	Throttle parallel.Throttle
+	// ReadSlots, if not nil, bounds the concurrent reads of pages by all diffs that share it.
+	ReadSlots *semaphore.Weighted
 
 	// onlyScans lets tests reach scanTables in a small database.
 	onlyScans bool
@@ -206,11 +209,14 @@ func (d *Diff) getPageSize() int {
 
 func (d *Diff) canSkipSubtrees(table *TablePair) bool { return d.dirty != nil && table.hasSameLayout }
 
-// explainError gives a code to the error of a database that SQLite would consider corrupt.
+// explainError gives a code to an error that the content of a database causes.
 func explainError(err error) error {
 	if errors.Is(err, btree.ErrMalformed) {
 		return failure.Errorf(failure.Conflict, "the rows cannot be compared, because the database is corrupt; "+
 			"run PRAGMA integrity_check at both points: %w", err)
+	}
+	if sqlError, isSQL := errors.AsType[*engine.Error](err); isSQL && failure.CodeOf(err) == failure.Internal && sqlError.Code != engine.CodeInternal {
+		return failure.Errorf(failure.Conflict, "the rows cannot be compared, because a statement has failed: %w", err)
 	}
 	return err
 }

@@ -2,14 +2,20 @@ package rowdiff_test
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
+	"sync"
 	"testing"
 
+	"github.com/ncruces/go-sqlite3"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/semaphore"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
@@ -177,6 +183,52 @@ func TestMemoryIsReservedAndReleased(t *testing.T) {
 		require.NoError(t, diff.Close())
 		require.Zero(t, memory.GetUsage().Reserved)
 	}
+}
+
+func TestDefinitionThatSQLiteCannotEvaluateIsRefusedWithTheReason(t *testing.T) {
+	t.Parallel()
+	for definition, reason := range map[string]string{
+		"(k PRIMARY KEY, v AS (custom(k))) WITHOUT ROWID": "custom", "(k PRIMARY KEY COLLATE custom) WITHOUT ROWID": "collation",
+	} {
+		history := openDatabase(t, nil)
+		require.NoError(t, history.CreateCollation("custom", bytes.Compare))
+		require.NoError(t, history.CreateFunction("custom", 1, sqlite3.DETERMINISTIC, func(call sqlite3.Context, _ ...sqlite3.Value) { call.ResultInt(1) }))
+		history.commit("CREATE TABLE t" + definition + "; CREATE TABLE other(a COLLATE custom UNIQUE)")
+		history.commit("INSERT INTO t(k) VALUES ('a'); INSERT INTO other VALUES ('b')")
+		diff, err := rowdiff.Open(t.Context(), history.images[0], history.images[1], rowdiff.Options{ComputesVirtualColumns: true})
+		if err == nil {
+			_, _, err = diff.ReadPage(t.Context(), rowdiff.PageRequest{Limit: 10})
+			require.NoError(t, diff.Close())
+		}
+		require.ErrorContains(t, err, reason)
+		require.NotEqual(t, failure.Internal, failure.CodeOf(err), "%v", err)
+		require.Len(t, readChanges(t, history.openDiff(0, 1, "other")), 1)
+	}
+}
+
+// exclusiveImage fails a read that overlaps another.
+type exclusiveImage struct {
+	*image
+	mutex sync.Mutex
+}
+
+func (i *exclusiveImage) ReadPages(ctx context.Context, firstPage uint32, buffer []byte) error {
+	if !i.mutex.TryLock() {
+		return errors.New("concurrent reads")
+	}
+	defer i.mutex.Unlock()
+	runtime.Gosched()
+	return i.image.ReadPages(ctx, firstPage, buffer)
+}
+
+func TestReadSlotsBoundConcurrentReads(t *testing.T) {
+	t.Parallel()
+	history := openDatabase(t, nil)
+	history.commit("CREATE TABLE t AS SELECT zeroblob(9000) FROM generate_series(1, 1000)")
+	diff, err := rowdiff.Open(t.Context(), nil, &exclusiveImage{image: history.images[0]}, rowdiff.Options{ReadSlots: semaphore.NewWeighted(1)})
+	require.NoError(t, err)
+	defer diff.Close()
+	require.Len(t, readChanges(t, diff), 1000)
 }
 
 // The agent captures such files: in WAL mode, with reserved bytes, and with a module that a tenant lacks.

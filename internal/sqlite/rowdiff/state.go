@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"golang.org/x/sync/semaphore"
+
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/format/btree"
@@ -26,6 +28,7 @@ type state struct {
 	source    chain.PageSource
 	pageCount uint32
 	database  *pastsql.Database
+	readSlots *semaphore.Weighted
 
 	// loadSchema sets the rest.
 	header  btree.Header
@@ -41,7 +44,7 @@ func newState(source chain.PageSource, options Options) *state {
 		return &state{}
 	}
 	database := pastsql.Open(borrowedSource{source}, options.Engine, func(context.Context) error { return nil })
-	return &state{source: source, pageCount: source.Position().PageCount, database: database}
+	return &state{source: source, pageCount: source.Position().PageCount, database: database, readSlots: options.ReadSlots}
 }
 
 func (s *state) close() error {
@@ -67,6 +70,12 @@ func (s *state) readRun(ctx context.Context, firstPage uint32, count int) ([]byt
 	}
 	if err := ctx.Err(); err != nil {
 		return nil, err
+	}
+	if s.readSlots != nil {
+		if err := s.readSlots.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer s.readSlots.Release(1)
 	}
 	data := make([]byte, count*s.source.PageSize())
 	return data, s.source.ReadPages(ctx, firstPage, data)
