@@ -84,6 +84,7 @@ func runAgent(command *cobra.Command, options agent.Options, directory agent.Dir
 		}
 		defer server.Close()
 	}
+	go notifyWatchdog(command.Context(), func() { running.GetStatus() })
 	return running.FollowDirectory(command.Context(), directory)
 }
 

@@ -63,6 +63,23 @@ func (d *database) listFaults(agent *process, random *rand.Rand) []func() {
 	return []func(){
 		func() { agent.pause(); commit(); agent.signal(syscall.SIGCONT) },
 		func() { d.killWriter(random); commit(); d.killWriter(random); d.killWriter(random) },
+		func() {
+			// Readers take every slot of the wal-index, and a second program writes.
+			var readers []*stocksqlite.Connection
+			for range 5 {
+				readers = append(readers, stocksqlite.Open(d.t, stocksqlite.Shell, d.path, "PRAGMA busy_timeout=60000", "BEGIN", "SELECT * FROM counter"))
+				d.commitRandomly(random, 2, false)
+			}
+			first := d.writer
+			d.writer = stocksqlite.Open(d.t, stocksqlite.Python, d.path, stocksqlite.ListSettings(random)...)
+			for _, reader := range readers {
+				reader.Close()
+				d.commitRandomly(random, 2, false)
+			}
+			d.writer.Close()
+			d.writer = first
+			d.commit("PRAGMA wal_checkpoint(TRUNCATE)", increment)
+		},
 		func() { d.setStoreDown(true); commit(); d.setStoreDown(false) },
 		func() {
 			node := d.Nodes[owner()]

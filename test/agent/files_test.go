@@ -4,15 +4,19 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/testsupport/stocksqlite"
+	"bilberry.dev/bilberry/internal/tools/devcluster/clustertest"
 )
 
 func TestFilesComeAndGo(t *testing.T) {
@@ -150,4 +154,20 @@ func TestInvalidArgumentsAreRefused(t *testing.T) {
 	second := f.startProcess(agentArguments...)
 	require.Equal(t, 8, second.waitForExit())
 	require.Contains(t, second.readLog(), "another agent uses the spool directory")
+}
+
+func TestAgentNotifiesTheWatchdogOfSystemd(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 1)
+	address := "@bilberry-test-" + rand.Text()
+	socket, err := net.ListenPacket("unixgram", address)
+	require.NoError(t, err)
+	defer socket.Close()
+	command := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), "agent", "--directory", f.directory, "--spool-directory", f.spoolDirectory)
+	command.Env = []string{"BILBERRY_DEV_DIR=" + f.Directory, "NOTIFY_SOCKET=" + address, "WATCHDOG_USEC=100000"}
+	require.NoError(t, errors.Join(command.Start(), socket.SetDeadline(time.Now().Add(waitTimeout))))
+	message := make([]byte, 100)
+	size, _, err := socket.ReadFrom(message)
+	require.NoError(t, errors.Join(err, command.Process.Signal(os.Interrupt), command.Wait()))
+	require.Equal(t, "WATCHDOG=1", string(message[:size]))
 }

@@ -68,7 +68,7 @@ func (f *follower) getStateLocked() FileState {
 	switch {
 	case f.isCutOver:
 		return CutOver
-	case f.startProblem != "" || f.reader == nil && f.captureProblem != "":
+	case f.startProblem != "" || f.reader == nil && f.captureProblem != "" || f.binding.Session.IsCopying() && f.uploadProblem != "":
 		return Failed
 	case f.binding.Session.IsCopying():
 		return Copying

@@ -221,6 +221,38 @@ func TestMissedSessionInOneWALFileResyncs(t *testing.T) {
 	}
 }
 
+func TestPersistentWALGivesEachCommitOrResyncs(t *testing.T) {
+	for _, sizeLimit := range []string{"-1", "0"} {
+		random := rand.New(rand.NewPCG(1, 1))
+		r, writer := newReplica(t, stocksqlite.Shell, 4096)
+		writer.Close()
+		var expected []string
+		readRandomly := func() {
+			if random.IntN(2) == 0 {
+				return
+			}
+			if hashes, cause := r.read(); cause == "" {
+				require.Equal(t, expected, hashes)
+			} else if len(expected) > 0 {
+				require.Equal(t, "0", sizeLimit, "a WAL that is not emptied loses no commit: %s", cause)
+				require.Equal(t, expected[len(expected)-1], stocksqlite.HashImage(r.image))
+			}
+			expected = nil
+		}
+		for range 30 {
+			writer = stocksqlite.Open(t, stocksqlite.Shell, r.path, ".filectrl persist_wal 1\nPRAGMA journal_size_limit="+sizeLimit)
+			writer.Run("SELECT * FROM counter")
+			for readRandomly(); random.IntN(3) > 0; {
+				expected = append(expected, commit(writer, increment))
+			}
+			readRandomly()
+			writer.Close()
+			require.FileExists(t, r.path+walSuffix)
+			readRandomly()
+		}
+	}
+}
+
 func TestWatermarkPrecedesUnreadCommits(t *testing.T) {
 	r, writer := newReplica(t, stocksqlite.Python, 4096)
 	poll := func() {
