@@ -43,6 +43,8 @@ A script drops triggers, and copies a table whose definition differs. `ALTER TAB
 
 The final version has windows of 16 MiB instead of 4, which the `VACUUM` uses, and a later page does not resolve its points again. The changes were not measured one by one.
 
+With a limit of 512 concurrent reads for a tenant, at load 50 to 58, five ranges of 200 commits in a new 1 GB database of random text took 0.62 to 0.90 s.
+
 | 4.7 GB, compressible, no index, one node | Final |
 |-|-|
 | 200 commits | 0.45, 0.48, 0.61 |
