@@ -136,7 +136,7 @@ func TestCompletion(t *testing.T) {
 		"tenant sync":                     "",
 		"restore":                         "shop\n",
 		"restore shop --txid":             "",
-		"token create shop --access":      "read_only\nread_write\nowner\n",
+		"token create shop --access":      "read_only\nread_write\nowner\nagent\n",
 		"tenant create new --auto-vacuum": "none\nfull\nincremental\n",
 	} {
 		const noFileDirective = ":4\n"

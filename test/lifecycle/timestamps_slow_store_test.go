@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/testsupport/knownbug"
@@ -85,9 +86,24 @@ func TestStoreWhoseClockIsAheadResolvesTheTimeOfEachNewCommit(t *testing.T) {
 	runTimeline(t, 3, func(l *timeline) {
 		l.SetStoreClockOffset(700 * time.Millisecond)
 		time.Sleep(time.Minute)
-		for range 30 {
+		store, err := l.OpenStore(l.ctx)
+		require.NoError(l.t, err)
+		for index := range 60 {
 			l.commitWithoutSync()
 			afterCommit, expectedTxid := chain.AtTime(chain.Now().Add(time.Millisecond)), l.waitForStatus().CommitTxid
+			if index%2 == 0 {
+				l.waitUntil(func() error {
+					reader, err := restore.Open(l.ctx, store, l.id)
+					require.NoError(l.t, err)
+					position, err := reader.Resolve(l.ctx, afterCommit)
+					if failure.CodeOf(err) == failure.NotBackedUp {
+						return err
+					}
+					require.NoError(l.t, err)
+					require.Equal(l.t, expectedTxid, position.Txid)
+					return nil
+				})
+			}
 			receipt, err := l.admin.ResolvePoint(l.ctx, name, afterCommit)
 			require.NoError(l.t, err)
 			require.Equal(l.t, expectedTxid, receipt.Txid)

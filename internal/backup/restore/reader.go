@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
@@ -98,7 +99,7 @@ func (r *Reader) Head(ctx context.Context) (head chain.Position, closed chain.Ti
 	return head, closed, r.describeError("read the latest position", err)
 }
 
-// Resolve returns the position of point. It does not wait: a point that the store
+// Resolve returns the position of point. It waits for no upload: a point that the store
 // does not prove yet is failure.NotBackedUp. One before the tenant's first
 // position or its retention horizon is failure.PointExpired.
 func (r *Reader) Resolve(ctx context.Context, point chain.Point) (position chain.Position, err error) {
@@ -112,9 +113,16 @@ func (r *Reader) Resolve(ctx context.Context, point chain.Point) (position chain
 // runWithReload repeats attempt while it fails on damage that it had not met
 // before, or on a manifest that has since been replaced.
 func (r *Reader) runWithReload(ctx context.Context, damage *damageSet, attempt func(*view) error) (err error) {
+	checkDeadline := time.Now().Add(ClockCheckTimeout)
 	for range maxPlanCount {
 		current := r.view.Load()
-		if err = attempt(current); !failure.IsDamage(err) && !errors.Is(err, errStaleManifest) {
+		if err = attempt(current); current.awaitsClockCheck(ctx, err) && time.Now().Before(checkDeadline) {
+			if stored := current.readManifestAfterDelay(ctx); stored != nil {
+				r.replaceView(current, stored)
+				continue
+			}
+		}
+		if !failure.IsDamage(err) && !errors.Is(err, errStaleManifest) {
 			return err
 		}
 		isNewDamage := damage.recordError(err)
@@ -128,14 +136,18 @@ func (r *Reader) runWithReload(ctx context.Context, damage *damageSet, attempt f
 		case reloadErr != nil:
 			return reloadErr
 		case newer != nil:
-			next := newView(r.store, newer, nil)
-			next.clocks, next.cache, next.unpublishedRanges = current.clocks, current.cache, current.unpublishedRanges
-			r.view.CompareAndSwap(current, next)
+			r.replaceView(current, newer)
 		case !isNewDamage:
 			return current.attributeMissingObject(ctx, err)
 		}
 	}
 	return err
+}
+
+func (r *Reader) replaceView(current *view, m *manifest.Manifest) {
+	next := newView(r.store, m, nil)
+	next.clocks, next.cache, next.unpublishedRanges = current.clocks, current.cache, current.unpublishedRanges
+	r.view.CompareAndSwap(current, next)
 }
 
 // attributeMissingObject names the stored manifest instead of err's object if that manifest is damaged, since

@@ -4,18 +4,13 @@ import (
 	"context"
 	"time"
 
+	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/store/objectstore"
-)
-
-const (
-	// clockCheckTimeout covers every phase of the store's second twice.
-	clockCheckTimeout  = 2 * clock.Resolution
-	clockCheckInterval = 100 * time.Millisecond
 )
 
 // addUncertainTimes answers cluster.AddUncertainTimesMethod.
@@ -30,22 +25,16 @@ func (m *Manager) addUncertainTimes(ctx context.Context, request cluster.Uncerta
 // resolvePoint is resolvePublishedPoint that waits for the store to check the tenant's last commits. An answer leaves them
 // unchecked if the store's second changes during a slow request, and a later pack then removes their range.
 func (t *Tenant) resolvePoint(ctx context.Context, store objectstore.Store, point chain.Point) (chain.Position, error) {
-	for deadline := time.Now().Add(clockCheckTimeout); ; {
+	for deadline := time.Now().Add(restore.ClockCheckTimeout); ; {
 		wasUnchecked := point.Time != nil && t.host.Stream.GetUncheckedAfter() != 0
 		position, err := t.resolvePublishedPoint(ctx, store, point)
 		if failure.CodeOf(err) != failure.TimestampUncertain || !wasUnchecked && t.host.Stream.GetUncheckedAfter() == 0 {
 			return position, err
 		}
-		if time.Now().After(deadline) || !contextutil.Sleep(ctx, clockCheckInterval) || t.publishPack(ctx) != nil {
+		if time.Now().After(deadline) || !contextutil.Sleep(ctx, restore.ClockCheckInterval) {
 			return position, err
 		}
 	}
-}
-
-func (t *Tenant) publishPack(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, publicationTimeout)
-	defer cancel()
-	return t.host.Stream.PublishPack(ctx)
 }
 
 // publishUncertainTimes publishes the range of a pause that only the answer to the last pack's upload
@@ -58,7 +47,9 @@ func (t *Tenant) publishUncertainTimes(ctx context.Context) ([]clock.UncertainRa
 	if ranges, isComplete := observer.ListUnstoredOf(t.id); isComplete && len(ranges) == 0 {
 		return nil, nil
 	}
-	err := t.publishPack(ctx)
+	ctx, cancel := context.WithTimeout(ctx, publicationTimeout)
+	defer cancel()
+	err := t.host.Stream.PublishPack(ctx)
 	ranges, isComplete := observer.ListUnstoredOf(t.id)
 	if err != nil && !isComplete {
 		return nil, failure.Errorf(failure.NotBackedUp, "the store has not checked the commit times of tenant %q: %w", t.name, err)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"maps"
+	"slices"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
@@ -88,6 +89,11 @@ func (t *Times) WithTenants(tenants TenantRanges) *Times {
 
 // BoundsUncheckedLag reports whether writerRange, an element of Times.Writer, concerns the commits after UncheckedAfter.
 func BoundsUncheckedLag(writerRange clock.UncertainRange) bool { return writerRange.Offset > 0 }
+
+// StatesUncheckedLag reports whether t has a range for the commits after UncheckedAfter.
+func (t *Times) StatesUncheckedLag() bool {
+	return t != nil && slices.ContainsFunc(t.Writer, BoundsUncheckedLag)
+}
 
 // applyPack returns t after a pack that has next.
 func (t *Times) applyPack(next *Times) *Times {

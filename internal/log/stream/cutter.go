@@ -124,6 +124,10 @@ func (c *cutter) getHeartbeatTime(input cutterInput) time.Time {
 	if !input.needsHeartbeats || c.sequence != input.mark {
 		return time.Time{}
 	}
+	if input.statesUncheckedLag {
+		// Heartbeats that are whole seconds apart could meet the same phase of the store's second for ever.
+		return c.lastPackTime.Add(min(clockRetryInterval, c.heartbeatInterval))
+	}
 	return c.lastPackTime.Add(c.heartbeatInterval)
 }
 

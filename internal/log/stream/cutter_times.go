@@ -18,7 +18,7 @@ import (
 // clockKeyName is an absent object of each stream. The answer to its GET request has the store's time.
 const clockKeyName = "clock"
 
-// clockRetryInterval separates the readings of the store's clock that precede an unchecked pack before format 5.
+// clockRetryInterval separates the readings of the store's clock while its answers leave commits unchecked.
 const clockRetryInterval = 100 * time.Millisecond
 
 // clockCheck is how far readings of the store's clock have followed the log.

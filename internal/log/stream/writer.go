@@ -166,6 +166,8 @@ func (w *Writer) PackLatency() time.Duration {
 type cutterInput struct {
 	mark, flushCount, packRequestCount uint64
 	needsHeartbeats                    bool
+	// statesUncheckedLag is set while the last pack makes readers refuse timestamps until the store checks the clock.
+	statesUncheckedLag bool
 }
 
 // needsHeartbeats reports whether a tenant's closed time follows the stream's, or
@@ -184,7 +186,7 @@ func (w *Writer) getCutterInput() cutterInput {
 	defer w.mutex.Unlock()
 	return cutterInput{
 		mark: w.index.Mark, flushCount: w.flushCount, packRequestCount: w.packRequestCount,
-		needsHeartbeats: w.needsHeartbeats(),
+		needsHeartbeats: w.needsHeartbeats(), statesUncheckedLag: w.index.Times.StatesUncheckedLag(),
 	}
 }
 
