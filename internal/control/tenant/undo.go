@@ -129,33 +129,32 @@ func (h undoHistory) FindJump(after, through chain.Txid) (from, to chain.Txid, f
 	return from, to, found
 }
 
-// ReadRecords reads compacted commits from the store, because the local log may drop them meanwhile.
+// ReadRecords prefers the local log. That may release a commit at any time, and the store then continues.
 func (h undoHistory) ReadRecords(ctx context.Context, after, through chain.Txid) chain.Records {
 	return func(yield func(chain.Record, error) bool) {
-		isStopped := false
-		visit := func(record chain.Record, err error) bool {
-			isStopped = !yield(record, err) || err != nil
-			return !isStopped
-		}
-		for after < through && !isStopped {
-			last := min(h.getBackup().Manifest().Compacted.Txid, through)
-			if last <= after {
-				err := commitGate(h).Confirm(ctx, through, false)
-				if records, isInLog := h.log.ReadRecords(after, through); err == nil && isInLog {
-					records(visit)
+		err := commitGate(h).Confirm(ctx, through, false)
+		if records, isInLog := h.log.ReadRecords(after, through); err == nil && isInLog {
+			for record, logError := range records {
+				if logError != nil {
+					break
+				} else if !yield(record, nil) {
 					return
-				}
-				if last = through; err == nil {
-					err = h.waitUntilPublished(ctx, chain.AtTxid(through))
-				}
-				if err != nil {
-					visit(chain.Record{}, failure.Errorf(failure.Unavailable, "the later commits cannot be read yet: %v", err))
-					return
+				} else if record.Final {
+					after = record.Txid
 				}
 			}
-			h.getBackup().NewReaderOf(h.host.history.GetLimits(h.share).PastSQLStore).ReadRecords(ctx, after, last)(visit)
-			after = last
 		}
+		if after == through {
+			return
+		}
+		if err == nil {
+			err = h.waitUntilPublished(ctx, chain.AtTxid(through))
+		}
+		if err != nil {
+			yield(chain.Record{}, failure.Errorf(failure.Unavailable, "the later commits cannot be read yet: %v", err))
+			return
+		}
+		h.getBackup().NewReaderOf(h.host.history.GetLimits(h.share).PastSQLStore).ReadRecords(ctx, after, through)(yield)
 	}
 }
 

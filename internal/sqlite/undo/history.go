@@ -24,6 +24,7 @@ type History interface {
 	// FindJump returns the first two consecutive states from after up to through between which there are no records.
 	FindJump(after, through chain.Txid) (from, to chain.Txid, found bool)
 	// ReadRecords yields the commits after txid after, up to through, which have no jump.
+	// It may start an unfinished commit again from its first part.
 	ReadRecords(ctx context.Context, after, through chain.Txid) chain.Records
 	// OpenLatest returns the latest state, whose pages are local.
 	OpenLatest(ctx context.Context) (ClosablePages, error)
@@ -192,6 +193,9 @@ func (h *historyScan) compareRecords(lastTxid chain.Txid) {
 		if h.setError(explainHistoryError(err)); h.err != nil {
 			return
 		}
+		if record.Part == 0 {
+			commit = loggedCommit{}
+		}
 		for _, pagePatch := range record.Patches {
 			if commit.pages = append(commit.pages, pagePatch.Page); len(commit.pages) <= windowLimit {
 				commit.patches = append(commit.patches, chain.PagePatch{Page: pagePatch.Page, Data: bytes.Clone(pagePatch.Data)})
@@ -201,7 +205,7 @@ func (h *historyScan) compareRecords(lastTxid chain.Txid) {
 			continue
 		}
 		commit.position, commit.isUnrelated = record.Position, h.isUnrelated(record.Summary)
-		h.window, h.windowPageCount, commit = append(h.window, commit), h.windowPageCount+len(commit.pages), loggedCommit{}
+		h.window, h.windowPageCount = append(h.window, commit), h.windowPageCount+len(commit.pages)
 		if h.windowPageCount >= windowLimit {
 			h.compareWindow()
 			progress.Report(h.ctx, fmt.Sprintf("compare later commits, %d to go", lastTxid-record.Txid), 0, 0)

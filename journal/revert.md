@@ -1,0 +1,52 @@
+# Reverting a commit and restoring one table
+
+In a trial, undoing one `UPDATE` without `WHERE` took two exports and a script, and left 179 rows wrong, where a later good write equalled the bad value. Times below are from a machine at load 40 to 200, with the emulator's S3 profile.
+
+## What is a conflict
+
+| Option | Result |
+|-|-|
+| The changed columns still have the bad values | Overwrites `SET plan = 'free', updated_at = …`. It is the trial's script, and is now `merge_columns` with `values_only`. |
+| The whole row equals its image after the mistake | Misses a row that was changed and changed back, or deleted and inserted again. A revert then differs from a replay without the mistake. Now `values_only`. |
+| **No later commit has changed the row** | Equals the replay, and names the later txid. Its time grows with the later commits. |
+
+The values are compared in every mode, under the write lock. A write that changes no byte is in no record, so no option sees it.
+
+R-trees first had only the comparison of values, as a rare case. The property test overwrote a later write in one of 150 seeds.
+
+## Comparing the later commits
+
+The records are replayed over the state after the mistake, in at most 32 MiB; beyond that the replay continues from a stored state.
+
+| Step | 20,000 commits to the table | 50,000 to another |
+|-|-|-|
+| A full diff of each | 13 to 14 s, slower than a busy tenant commits | 11 s |
+| Cell by cell, if a commit changes only leaves | 1.7 to 2.8 s | |
+| No page read if its summary names no reverted table | | 0.2 to 0.5 s |
+
+The summary of a `VACUUM` has neither rows nor a schema change. Skipping it missed the renumbered rows, so a commit without a counted row is always compared. Only the first round reads pages from the store; each later one starts from a local view. The local log released a commit during a long round, so the store now continues where the log fails.
+
+Not built: a set of the pages that hold the reverted keys. An `UPDATE` without `WHERE` puts every leaf in it, and a rebalancing can move an absent key to a page that it does not write.
+
+## Writing the rows
+
+The rows are staged in the temporary database of an ordinary session, so limits, summaries and fencing apply as to any commit, and every step is one statement for all rows.
+
+SQLite has no deferred `UNIQUE`. An attempt updates in place with `OR IGNORE`, which also overrides a table's `ON CONFLICT REPLACE`. Rows that collide become a deletion and an insertion in the next attempt, and those that fail again are conflicts. Foreign keys are off, since they would cascade, and are checked for the written keys only. A skipped row can be in the way of another, so attempts repeat until none fails. A shift of a unique rank needs one for each row, so their number is limited.
+
+A hidden rowid is reused as soon as a table is emptied. With a declared primary key the row takes a new one, and that key stops a repetition. Without one the rowid is the only identity, so it is a conflict.
+
+## Search indexes
+
+| Option | Result |
+|-|-|
+| Revert the shadow tables | Any later write conflicts, since segments are shared |
+| Always `rebuild` | Time grows with the table. It adds the rows that a conditional index leaves out, and needs content. |
+| Revert the index's own rows | Exact if all rows of its tables are reverted. With one skipped row, the two disagree. |
+| Copy the triggers' writes to the index into temporary triggers | Right for conditions, expressions and contentless tables, unless a trigger reads other rows |
+
+A revert takes the own rows if that is exact, else the triggers, else a rebuild, and otherwise refuses. The attempts run without those triggers, because `OR IGNORE` would override their `OR REPLACE` and leave a stale row.
+
+## One table
+
+The table is built with its indexes in the temporary database. Under the write lock SQLite copies its records and index entries in order. For 1.1 GB in 2 million rows with two indexes that is 11 of 50 s. Writing in many small transactions under a hidden name would shorten the pause, but a crash would leave a part, and the result would not have one `undo_txid`.
