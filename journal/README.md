@@ -105,6 +105,7 @@ Reviews and runs: [Review of the store, clock and start-up code](review-store.md
 - [One commit path per tenant](manifest-commit-path.md)
 - [Fork and create: serial store round trips](fork-latency.md)
 - [A creation and a fork in two rounds of writes](two-round-creation.md)
+- [Reverting a commit and restoring one table](revert.md)
 - [Marks, discarded commits and fleet jobs](marks.md)
 - [A row diff from pages alone](row-diff.md)
 - [Splitting the tenant package](tenant-split.md)
