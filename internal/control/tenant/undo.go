@@ -137,9 +137,11 @@ func (h undoHistory) ReadRecords(ctx context.Context, after, through chain.Txid)
 			for record, logError := range records {
 				if logError != nil {
 					break
-				} else if !yield(record, nil) {
+				}
+				if !yield(record, nil) {
 					return
-				} else if record.Final {
+				}
+				if record.Final {
 					after = record.Txid
 				}
 			}
