@@ -1,6 +1,7 @@
-.PHONY: install-better-sqlite3 test-agent test-agent-long
+.PHONY: install-better-sqlite3 test-agent test-agent-long measure-cutover
 
 AGENT_SEED_COUNT ?= 20
+CUTOVER_MB ?= 400
 
 # The driver is compiled with the headers of the installed Node.js, so that only the npm registry is needed.
 install-better-sqlite3:
@@ -15,3 +16,6 @@ test-agent-long: install-better-sqlite3 ## Compare every txid with the writer's 
 		BILBERRY_TEST_JAVASCRIPT=1 BILBERRY_AGENT_SEED=$$seed $(GO) test ./test/agent -count=1 \
 			-run 'TestCaptureMatchesEveryCommit|TestKilledAgentSkipsNoCommitSilently' || exit; \
 	done
+
+measure-cutover: ## Measure how long a cutover pauses writes, for a database of CUTOVER_MB (needs twice that on disk)
+	$(GO) test ./test/agent -count=1 -v -timeout 1h -run TestCutoverPause -cutover-mb $(CUTOVER_MB)
