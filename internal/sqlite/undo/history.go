@@ -39,8 +39,9 @@ type ClosablePages interface {
 }
 
 const (
-	// overlayBytes bounds the replayed pages. Beyond it the replay continues from a stored state.
+	// overlayBytes bounds the replayed patches. Beyond it the replay continues from a stored state.
 	overlayBytes = 32 << 20
+	cacheBytes   = 24 << 20
 	// windowBytes bounds the pages of the commits that are read ahead. A larger commit is compared in its stored states.
 	windowBytes         = 4 << 20
 	prefetchConcurrency = 128
@@ -240,17 +241,18 @@ func (c loggedCommit) isLarge() bool { return len(c.patches) < len(c.pages) }
 // compareWindow reads the pages that the commits of the window change concurrently, and compares each commit.
 func (h *historyScan) compareWindow() {
 	overlay := h.current.overlay
+	overlay.trimCache()
 	var absentPages []uint32
 	for _, commit := range h.window {
 		for index := 0; !commit.isLarge() && !commit.isUnrelated && index < len(commit.pages); index++ {
-			if page, _ := overlay.findPage(commit.pages[index]); page.image == nil {
+			if overlay.cache[commit.pages[index]] == nil {
 				absentPages = append(absentPages, commit.pages[index])
 			}
 		}
 	}
 	slices.Sort(absentPages)
 	// Each page of the window has a patch and two images.
-	h.setError(h.memory.Resize(int64(overlay.sizeBytes + 3*min(h.windowPageCount*h.current.PageSize(), 2*windowBytes))))
+	h.setError(h.memory.Resize(int64(overlay.sizeBytes + len(overlay.cache)*h.current.PageSize() + 3*min(h.windowPageCount*h.current.PageSize(), 2*windowBytes))))
 	if h.err == nil {
 		h.setError(explainHistoryError(parallel.ForEach(h.ctx, slices.Compact(absentPages), prefetchConcurrency,
 			func(ctx context.Context, number uint32) error {
@@ -293,7 +295,7 @@ func (h *historyScan) replayCommit(commit loggedCommit) error {
 			h.markLaterChange(h.stages[index], change, commit.position.Txid)
 		}
 	}
-	h.current.absorb(next)
+	h.current.absorb(next, commit)
 	h.current = next
 	return err
 }

@@ -12,7 +12,8 @@ import (
 	"bilberry.dev/bilberry/internal/sqlite/rowdiff"
 )
 
-// pageOverlay is a state, with what later commits have written to its pages, and a cache of the others.
+// pageOverlay is a state, with what later commits have written to its pages. It keeps their
+// patches, which are much smaller than their images, so that it seldom needs a new base.
 type pageOverlay struct {
 	base chain.PageSource
 	// basePageCount is the number of pages of base that no commit has truncated.
@@ -20,58 +21,80 @@ type pageOverlay struct {
 
 	mutex sync.Mutex
 	pages map[uint32]overlayPage
-	// sizeBytes is the memory of pages. Beyond overlayBytes no page of base is added to them.
+	// sizeBytes is the memory of pages.
 	sizeBytes int
+	// cache has current images.
+	cache map[uint32][]byte
 }
 
-// overlayPage is an image, or that of the base if it is nil, and the patches that are applied to it once it is read.
+// overlayPage is an image, or that of the base if it is nil, and the patches that follow it.
 type overlayPage struct {
 	image   []byte
 	patches [][]byte
+	// patchBytes is the memory of patches.
+	patchBytes int
 }
 
-// overlayEntryBytes is the memory of an image or patch, without its content.
-const overlayEntryBytes = 96
+// patchOverheadBytes is the memory of a patch in an overlay, without its content.
+const patchOverheadBytes = 64
 
 func newPageOverlay(base chain.PageSource) *pageOverlay {
-	return &pageOverlay{base: base, basePageCount: base.Position().PageCount, pages: map[uint32]overlayPage{}}
+	return &pageOverlay{base: base, basePageCount: base.Position().PageCount, pages: map[uint32]overlayPage{}, cache: map[uint32][]byte{}}
 }
 
-func (o *pageOverlay) findPage(number uint32) (page overlayPage, found bool) {
+func (o *pageOverlay) findPage(number uint32) (cached []byte, page overlayPage, isWritten bool) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	page, found = o.pages[number]
-	return page, found
+	page, isWritten = o.pages[number]
+	return o.cache[number], page, isWritten
 }
 
-// setImage requires o.mutex.
-func (o *pageOverlay) setImage(number uint32, image []byte) {
-	if o.pages[number].image == nil {
-		o.sizeBytes += len(image) + overlayEntryBytes
+// isInBase reports whether the base has the current image of a page, and the cache does not.
+func (o *pageOverlay) isInBase(number uint32) bool {
+	cached, _, isWritten := o.findPage(number)
+	return cached == nil && !isWritten
+}
+
+// trimCache makes space for the pages of one window. It requires that no page is being read.
+func (o *pageOverlay) trimCache() {
+	if len(o.cache)*o.base.PageSize() > cacheBytes-2*windowBytes {
+		clear(o.cache)
 	}
-	o.pages[number] = overlayPage{image: image}
+}
+
+// addPatch requires o.mutex. image is the result of data, or nil if that is unknown.
+func (o *pageOverlay) addPatch(number uint32, data, image []byte) {
+	page := o.pages[number]
+	o.sizeBytes -= len(page.image) + page.patchBytes
+	page.patches, page.patchBytes = append(page.patches, data), page.patchBytes+len(data)+patchOverheadBytes
+	if delete(o.cache, number); image != nil {
+		if o.cache[number] = image; page.patchBytes > len(image) {
+			page = overlayPage{image: image}
+		}
+	}
+	o.pages[number], o.sizeBytes = page, o.sizeBytes+len(page.image)+page.patchBytes
 }
 
 // readImage returns an image that the caller must not change. A page beyond base that no commit has written has zeros.
-func (o *pageOverlay) readImage(ctx context.Context, number uint32) (_ []byte, err error) {
-	page, _ := o.findPage(number)
-	if page.image != nil && page.patches == nil {
-		return page.image, nil
+func (o *pageOverlay) readImage(ctx context.Context, number uint32) (image []byte, err error) {
+	image, page, _ := o.findPage(number)
+	if image != nil {
+		return image, nil
 	}
-	if page.image == nil {
-		if page.image = make([]byte, o.base.PageSize()); number <= o.basePageCount {
-			err = o.base.ReadPages(ctx, number, page.image)
+	if image = page.image; image == nil {
+		if image = make([]byte, o.base.PageSize()); number <= o.basePageCount {
+			err = o.base.ReadPages(ctx, number, image)
 		}
 	}
 	for index := 0; index < len(page.patches) && err == nil; index++ {
-		page.image, err = applyPatch(page.image, page.patches[index])
+		image, err = applyPatch(image, page.patches[index])
 	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if err == nil && o.sizeBytes < overlayBytes {
-		o.setImage(number, page.image)
+	if err == nil && len(o.cache)*len(image) < cacheBytes {
+		o.cache[number] = image
 	}
-	return page.image, err
+	return image, err
 }
 
 func applyPatch(previous, data []byte) ([]byte, error) {
@@ -85,9 +108,7 @@ func (s *replayedState) skipCommit(commit loggedCommit) *replayedState {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	for _, pagePatch := range commit.patches {
-		page := o.pages[pagePatch.Page]
-		page.patches = append(page.patches, pagePatch.Data)
-		o.pages[pagePatch.Page], o.sizeBytes = page, o.sizeBytes+len(pagePatch.Data)+overlayEntryBytes
+		o.addPatch(pagePatch.Page, pagePatch.Data, nil)
 	}
 	o.truncate(s.position.PageCount, commit.position.PageCount)
 	return &replayedState{overlay: o, position: commit.position}
@@ -98,6 +119,7 @@ func (o *pageOverlay) truncate(previousCount, pageCount uint32) {
 	if pageCount < previousCount {
 		o.basePageCount = min(o.basePageCount, pageCount)
 		maps.DeleteFunc(o.pages, func(number uint32, _ overlayPage) bool { return number > pageCount })
+		maps.DeleteFunc(o.cache, func(number uint32, _ []byte) bool { return number > pageCount })
 	}
 }
 
@@ -126,12 +148,12 @@ func (s *replayedState) applyCommit(ctx context.Context, commit loggedCommit) (_
 	return next, nil
 }
 
-// absorb makes next, which applyCommit has returned, the state of the overlay.
-func (s *replayedState) absorb(next *replayedState) {
+// absorb makes next, which applyCommit has returned for commit, the state of the overlay.
+func (s *replayedState) absorb(next *replayedState, commit loggedCommit) {
 	s.overlay.mutex.Lock()
 	defer s.overlay.mutex.Unlock()
-	for _, page := range next.changed {
-		s.overlay.setImage(page.Number, page.After)
+	for index, page := range next.changed {
+		s.overlay.addPatch(page.Number, commit.patches[index].Data, page.After)
 	}
 	next.changed = nil
 	s.overlay.truncate(s.position.PageCount, next.position.PageCount)
@@ -146,7 +168,7 @@ func (s *replayedState) ReadPages(ctx context.Context, firstPage uint32, buffer 
 	pageSize, absentCount := s.PageSize(), 0
 	endPage := firstPage + uint32(len(buffer)/pageSize)
 	for number := firstPage; number < endPage; number++ {
-		if _, found := s.overlay.findPage(number); !found {
+		if s.overlay.isInBase(number) {
 			absentCount++
 		}
 	}
@@ -161,7 +183,7 @@ func (s *replayedState) ReadPages(ctx context.Context, firstPage uint32, buffer 
 		})
 		if isChanged {
 			image = s.changed[index].After
-		} else if _, found := s.overlay.findPage(number); found || !isRun {
+		} else if !isRun || !s.overlay.isInBase(number) {
 			image, err = s.overlay.readImage(ctx, number)
 		}
 		copy(buffer[int(number-firstPage)*pageSize:], image)

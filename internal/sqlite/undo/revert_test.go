@@ -250,14 +250,14 @@ func TestWritersGoOnUntilThePastIsRead(t *testing.T) {
 	require.Equal(t, laterTxid, report.Conflicts[0].Txid)
 }
 
-// TestLongHistoryOfSmallCommits has more changed pages than the replay keeps, in commits to the reverted table and to another.
+// TestLongHistoryOfSmallCommits has larger patches than the replay keeps, in commits to the reverted table and to another.
 func TestLongHistoryOfSmallCommits(t *testing.T) {
 	d := openTenant(t, enginetest.Options{PageSize: 65536}, "CREATE TABLE t(id INTEGER PRIMARY KEY, v, padding); CREATE TABLE other(id INTEGER PRIMARY KEY, v);"+
 		series+"INSERT INTO t SELECT n, 'good', zeroblob(15000) FROM s; INSERT INTO other SELECT id, 0 FROM t", "UPDATE t SET v = 'none' WHERE id % 5 = 0")
 	d.omitsImages = true
-	for _, value := range []string{"next", "none"} {
+	for _, value := range []string{"next", "more", "none"} {
 		for id := 3; id <= 3000; id += 3 {
-			d.commit(fmt.Sprintf("UPDATE t SET v = iif(id %% 5, v || '.', '%s') WHERE id = %d", value, id))
+			d.commit(fmt.Sprintf("UPDATE t SET v = iif(id %% 5, v || '.', '%[1]s') WHERE id = %[2]d; UPDATE t SET padding = randomblob(15000) WHERE id = %[2]d + 1 AND id %% 5", value, id))
 			d.commit(fmt.Sprintf("UPDATE other SET v = v + 1 WHERE id = %d", id))
 		}
 	}
