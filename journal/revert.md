@@ -16,7 +16,7 @@ R-trees first had only the comparison of values, as a rare case. The property te
 
 ## Comparing the later commits
 
-The records are replayed over the state after the mistake, as at most 32 MiB of patches and a cache of images; beyond that the replay continues from a stored state. Keeping the images instead needed a stored state every 2,500 random updates of a 1 GB table, and fell behind 630 commits a second.
+The records are replayed over the state after the mistake, as at most 32 MiB of patches and a cache of images; beyond that the replay continues from a stored state. Keeping the images instead needed a stored state every 2,500 random updates of a 1 GB table, and had not caught up with 630 commits a second after 100 s. With patches the same revert takes 18 to 39 s.
 
 | Step | 20,000 commits to the table | 50,000 to another |
 |-|-|-|
