@@ -19,6 +19,7 @@ const syncNoticeDelay = 3 * time.Second
 func newTenantCommand() *cobra.Command {
 	return newGroupCommand("tenant", "Create, inspect, fork and restore tenants",
 		newTenantCreateCommand(), newTenantImportCommand(), newTenantCutoverCommand(), newTenantExportCommand(), newTenantDeleteCommand(),
+		newTenantPurgeCommand(),
 		newTenantListCommand(), newTenantStatusCommand(), newTenantChainCommand(), newTenantLogCommand(), newTenantDiffCommand(),
 		newTenantForkCommand(), newTenantForksCommand(), newTenantResetCommand(),
 		newTenantMarkCommand(), newTenantMarksCommand(), newTenantUnmarkCommand(),

@@ -233,6 +233,9 @@ func (c *Committer) reloadManifest(ctx context.Context, attempted []byte) error 
 
 // CheckNotExpired returns failure.PointExpired for a tombstone.
 func CheckNotExpired(m *manifest.Manifest) error {
+	if m.IsPurged() {
+		return failure.Errorf(failure.PointExpired, "tenant %q was deleted and purged", m.Name)
+	}
 	if m.IsTombstone() {
 		return failure.Errorf(failure.PointExpired, "tenant %q was deleted and its retention has ended", m.Name)
 	}

@@ -33,6 +33,7 @@ type sourcePiece struct {
 type bundle struct {
 	runs      []*mirrorindex.Run
 	contents  map[*mirrorindex.Run][]byte
+	tenants   []chain.TenantID
 	byteCount int
 }
 
@@ -48,7 +49,7 @@ func (s *streamSync) hasPiece(piece sourcePiece) bool {
 
 // copyPiece adds piece to the index. It skips a damaged one, whose transactions then arrive with a repair or a manifest.
 func (s *streamSync) copyPiece(ctx context.Context, piece sourcePiece, packData []byte) error {
-	if s.hasPiece(piece) {
+	if slices.Contains(s.index.Purged, piece.tenant) || s.hasPiece(piece) {
 		return nil
 	}
 	var err error
@@ -81,7 +82,7 @@ func (s *streamSync) addInlinePiece(ctx context.Context, piece sourcePiece, pack
 		run.Pieces = run.Pieces[:count-1]
 		run.Pieces[count-2].LastTxid, run.Pieces[count-2].LastTime = head.Txid, head.Time
 	} else {
-		s.bundle.runs = append(s.bundle.runs, run)
+		s.bundle.runs, s.bundle.tenants = append(s.bundle.runs, run), append(s.bundle.tenants, piece.tenant)
 	}
 	s.bundle.contents[run] = append(s.bundle.contents[run], content...)
 	if s.bundle.byteCount += len(content); s.bundle.byteCount >= targetBundleBytes {
@@ -101,6 +102,7 @@ func (s *streamSync) uploadBundle(ctx context.Context) error {
 		piece.Key, piece.Offset, piece.Length = key, int64(len(data)), int64(len(content))
 		data = append(data, content...)
 	}
+	s.bundleTenants[key] = s.bundle.tenants
 	s.bundle = bundle{contents: map[*mirrorindex.Run][]byte{}}
 	return s.copier.putObject(ctx, key, data, "")
 }

@@ -66,6 +66,9 @@ func (s *tenantStatus) isDue(now time.Time) bool {
 func (m *Mirror) listChanges(ctx context.Context, isFull bool) error {
 	startTime := time.Now()
 	etags, err := listWitnessETags(ctx, m.source)
+	if err == nil {
+		err = m.listPurges(ctx)
+	}
 	if err != nil {
 		return err
 	}

@@ -53,6 +53,8 @@ type Mirror struct {
 	// isSourceMirror is set in a drill.
 	isSourceMirror bool
 	repairedCount  atomic.Int64
+	// isPurgeWaiting is set by a stream that needs the tombstone of a purged tenant in the target.
+	isPurgeWaiting atomic.Bool
 
 	mutex    sync.Mutex
 	statuses map[chain.TenantID]*tenantStatus
@@ -64,6 +66,9 @@ type Mirror struct {
 	// tails has the reads of the target's indexes since the last start of attempts, which their tenants share.
 	tails   *restore.MirrorTails
 	streams map[chain.StreamID]*streamStatus
+	// purges has the recently purged tenants. It is complete once arePurgesListed is set.
+	purges          map[chain.TenantID]bool
+	arePurgesListed bool
 }
 
 // New makes target a mirror of source if it is empty, and refuses any other bucket than that mirror.
@@ -89,14 +94,18 @@ func New(ctx context.Context, source, target objectstore.Store, options Options)
 		source: source, target: guarded, record: record, options: options, copier: newCopier(source, guarded),
 		statuses: map[chain.TenantID]*tenantStatus{}, outdated: map[chain.TenantID]*tenantStatus{},
 		streams: map[chain.StreamID]*streamStatus{}, listingDueAt: time.Now(), discoveredAt: time.Now(),
-		isSourceMirror: original.State == clusterrecord.StateMirror,
+		isSourceMirror: original.State == clusterrecord.StateMirror, purges: map[chain.TenantID]bool{},
 	}, nil
 }
 
 // RunPass compares every tenant of either store, and mirrors what differs. The failure of a tenant is only in the Report.
 func (m *Mirror) RunPass(ctx context.Context) (Report, error) {
 	// Streams are first, because they drop only the pieces that the manifests have by then.
-	err := m.syncStreams(ctx)
+	m.isPurgeWaiting.Store(false)
+	err := m.listPurges(ctx)
+	if err == nil {
+		err = m.syncStreams(ctx)
+	}
 	if err == nil {
 		err = m.target.CheckWritable(ctx)
 	}
@@ -108,6 +117,9 @@ func (m *Mirror) RunPass(ctx context.Context) (Report, error) {
 		reports := m.startAttempts(isSelected)
 		err = parallel.ForEach(ctx, reports, tenantConcurrency, m.syncTenant)
 		hasProgress = m.GetReport().CountTenants(StateWaiting) < len(reports)
+	}
+	if err == nil && m.isPurgeWaiting.Load() {
+		err = m.syncStreams(ctx)
 	}
 	if err == nil {
 		err = m.copyAgentRecords(ctx, map[string]string{})

@@ -157,6 +157,11 @@ func (r Repair) repairTenant(ctx context.Context, checker *objectChecker, result
 		return m.CheckUnderstood()
 	}
 	found, err := checker.checkTenant(ctx, m)
+	if len(found) > 0 || err != nil {
+		if isPurged, purgeErr := r.undoIfPurged(ctx, result.ID); isPurged || purgeErr != nil {
+			return purgeErr
+		}
+	}
 	if err != nil {
 		return err
 	}

@@ -33,6 +33,9 @@ type streamSync struct {
 	bundle   bundle
 	// skipped describes a piece that the source lists and does not have.
 	skipped error
+	// purgeErr is why a purge is postponed. hasDueGarbage is set if the next round deletes data of a purged tenant.
+	purgeErr      error
+	hasDueGarbage bool
 }
 
 func (s *streamSync) run(ctx context.Context) error {
@@ -43,14 +46,17 @@ func (s *streamSync) run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("read the target's index: %w", err)
 	}
-	formerKeys, garbage := s.index.ListKeys(), s.index.Garbage
+	formerKeys, garbage, purged := s.index.ListKeys(), s.index.Garbage, s.index.Purged
 	if s.isSourceMirror {
 		err = s.copyMirrorIndex(ctx, formerKeys)
 	} else {
 		err = s.followSource(ctx)
 	}
 	if err == nil {
+		obsoleteKeys := s.applyPurges(ctx, purged)
 		err = s.updateStreamGarbage(ctx, formerKeys, garbage)
+		s.expediteGarbage(obsoleteKeys)
+		s.forgetDeletedBundles()
 	}
 	if err != nil {
 		return err

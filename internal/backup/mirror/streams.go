@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,6 +41,8 @@ type streamStatus struct {
 	// urgent is true for the tenants whose announced revocation or deletion the target may lack.
 	urgent  map[chain.TenantID]bool
 	sweptAt time.Time
+	// bundleTenants has the tenants in each bundle that this process has uploaded, which saves a purge its read.
+	bundleTenants map[string][]chain.TenantID
 	// isFinished is set once the stream is abandoned, and the target has nothing of it.
 	isFinished bool
 	// copiedAt is the start of the last round that succeeded, or zero once isFinished is set. It needs Mirror.mutex.
@@ -90,11 +93,11 @@ func (m *Mirror) syncStream(ctx context.Context, status *streamStatus) (err erro
 	var round *streamSync
 	for range maxAttemptCount {
 		round = &streamSync{Mirror: m, streamStatus: status}
-		if err = round.run(ctx); !errors.Is(err, register.ErrConflict) {
+		if err = round.run(ctx); !errors.Is(err, register.ErrConflict) && (err != nil || !round.hasDueGarbage) {
 			break
 		}
 	}
-	if err != nil {
+	if err = cmp.Or(err, round.purgeErr); err != nil {
 		return fmt.Errorf("mirror stream %s: %w", status.id, err)
 	}
 	for id, tenant := range round.index.Tenants {
@@ -228,6 +231,7 @@ func (m *Mirror) addStream(id chain.StreamID, noticedAt time.Time) *streamStatus
 	if m.streams[id] == nil {
 		m.streams[id] = &streamStatus{
 			id: id, directories: map[mirrorindex.Cursor]*pack.Pack{}, urgent: map[chain.TenantID]bool{}, copiedAt: noticedAt,
+			bundleTenants: map[string][]chain.TenantID{},
 		}
 	}
 	return m.streams[id]

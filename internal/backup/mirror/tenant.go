@@ -102,7 +102,7 @@ func (s *tenantSync) run(ctx context.Context) (err error) {
 		}
 	}
 	if _, isState := errors.AsType[*stateError](err); (err == nil || isState) && s.stored.hasState() {
-		err = errors.Join(s.bindName(ctx), err)
+		err = errors.Join(s.bindName(ctx), s.erasePurgedObjects(ctx), err)
 	}
 	return err
 }
@@ -156,6 +156,9 @@ func (s *tenantSync) tryUpdate(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if next.IsPurged() {
+		return s.swapManifest(ctx, next) // It retains no object, branch or garbage.
+	}
 	if err := s.substituteLostSegments(ctx, next); err != nil {
 		return err
 	}
@@ -187,7 +190,9 @@ func (s *tenantSync) readOriginal(ctx context.Context) (hasSource bool, err erro
 		return false, nil
 	case err != nil:
 		return false, fmt.Errorf("source: %w", err)
-	case !s.stored.hasState():
+	case !s.stored.hasState(), s.original.Manifest.IsPurged() && !s.stored.IsPurged():
+	case s.stored.IsPurged() && !s.original.Manifest.IsPurged():
+		return false, newStateError(StateSourceBehind, "the source has lost the record of the tenant's purge")
 	case s.original.Manifest.Compacted.Txid == s.stored.Compacted.Txid && s.original.GetVersion().Compare(s.stored.getSourceVersion()) < 0:
 		return false, newStateError(StateSourceBehind, "the source has %s, and the mirror %s", s.original.GetVersion(), s.stored.getSourceVersion())
 	case s.original.Manifest.Compacted.Txid < s.stored.Compacted.Txid:

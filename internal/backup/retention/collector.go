@@ -40,6 +40,9 @@ type Collector struct {
 
 // FindCollectionTime is the due time of CollectGarbage.
 func (c *Collector) FindCollectionTime(m *manifest.Manifest, lastRun chain.Time) chain.Time {
+	if m.IsPurged() {
+		return scheduler.Immediately
+	}
 	if len(m.Garbage) == 0 {
 		return scheduler.ScheduleIf(isExpiryComplete(m), min(m.ExpiredAt, lastRun).Add(c.Grace))
 	}

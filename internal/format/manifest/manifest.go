@@ -19,6 +19,8 @@ type Manifest struct {
 	DeletedAt chain.Time `json:"deleted_at,omitempty"`
 	// ExpiredAt is zero until the manifest becomes a tombstone without generations.
 	ExpiredAt chain.Time `json:"expired_at,omitempty"`
+	// PurgedAt, if not zero, is when an operator had the tombstone's data erased. It needs format 5. Use IsPurged.
+	PurgedAt chain.Time `json:"purged_at,omitempty"`
 	// DormantAt, if not zero, is when the deleted tenant lost its owner. It needs format 5.
 	DormantAt chain.Time `json:"dormant_at,omitempty"`
 	// PendingName is set from a creation or undeletion until its name is bound.

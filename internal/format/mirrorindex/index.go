@@ -24,6 +24,8 @@ var (
 type Index struct {
 	Cursor  Cursor                     `json:"cursor"`
 	Tenants map[chain.TenantID]*Tenant `json:"tenants"`
+	// Purged lists the recently purged tenants of which only Garbage that is due may hold data.
+	Purged []chain.TenantID `json:"purged,omitempty"`
 	// Garbage is ordered oldest first.
 	Garbage []Garbage `json:"garbage,omitempty"`
 }

@@ -11,6 +11,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
+	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/log/logfile"
 	"bilberry.dev/bilberry/internal/store/timerecord"
@@ -55,7 +56,8 @@ type Log struct {
 
 	// filesMutex keeps files from being removed between the lookup and the read of an extent.
 	filesMutex sync.RWMutex
-	// earlier and relocationCount are accessed only by Open and Reclaim.
+	// reclaimLock guards earlier and relocationCount after Open.
+	reclaimLock     contextutil.Mutex
 	earlier         []earlierLog
 	relocationCount int
 

@@ -33,16 +33,15 @@ func sortLogDirectories(parent string, children []os.DirEntry) []string {
 // Reclaim removes the files that hold only released records. If more than
 // maxWastedBytes of released records remain, it first copies the retained
 // records out from between them, so that a lagging tenant does not hold the
-// space of the others. It must not be called concurrently.
+// space of the others.
 func (l *Log) Reclaim(ctx context.Context, maxWastedBytes int64) error {
+	l.reclaimLock.Lock()
+	defer l.reclaimLock.Unlock()
 	if err := l.removeReleasedFiles(); err != nil {
 		return err
 	}
 	shippedOffset := l.shippedOffset.Load()
-	wastedBytes := int64(shippedOffset) - int64(l.File().Start())
-	for _, earlier := range l.earlier {
-		wastedBytes += earlier.file.Size()
-	}
+	wastedBytes := l.measureShippedBytes(shippedOffset)
 	if wastedBytes <= maxWastedBytes {
 		return nil
 	}
@@ -51,11 +50,44 @@ func (l *Log) Reclaim(ctx context.Context, maxWastedBytes int64) error {
 	if wastedBytes -= retainedBytes; wastedBytes <= maxWastedBytes || wastedBytes < retainedBytes/4 {
 		return nil
 	}
+	return l.relocateAndRemove(ctx, ranges, retainedBytes)
+}
+
+// DropReleasedBefore is Reclaim for every released record of an earlier log, or below boundary, which is
+// a result of logfile.Log.Rotate. It relocates nothing before the stream index covers boundary.
+func (l *Log) DropReleasedBefore(ctx context.Context, boundary uint64) error {
+	l.reclaimLock.Lock()
+	defer l.reclaimLock.Unlock()
+	if err := l.removeReleasedFiles(); err != nil {
+		return err
+	}
+	shippedOffset := l.shippedOffset.Load()
+	ranges, retainedBytes := l.findShippedRanges(shippedOffset)
+	wastedBytes := l.measureShippedBytes(shippedOffset) - retainedBytes
+	if shippedOffset < boundary || len(l.earlier) == 0 && l.File().Start() >= boundary || wastedBytes <= 0 {
+		return nil
+	}
+	return l.relocateAndRemove(ctx, ranges, retainedBytes)
+}
+
+// measureShippedBytes returns the size of the frames in earlier logs and below shippedOffset.
+func (l *Log) measureShippedBytes(shippedOffset uint64) int64 {
+	size := int64(shippedOffset) - int64(l.File().Start())
+	for _, earlier := range l.earlier {
+		size += earlier.file.Size()
+	}
+	return size
+}
+
+func (l *Log) relocateAndRemove(ctx context.Context, ranges []txidRange, retainedBytes int64) error {
 	if err := l.relocateRanges(ctx, ranges); err != nil {
 		return fmt.Errorf("relocate %d bytes of retained log records: %w", retainedBytes, err)
 	}
 	return l.removeReleasedFiles()
 }
+
+// getRelocationDirectory returns where a relocation builds its log.
+func (l *Log) getRelocationDirectory() string { return filepath.Dir(l.directory) + ".relocating" }
 
 // removeReleasedFiles removes files strictly from the oldest on. A void record
 // therefore never outlives the later attach entry that marks it as void.
@@ -151,7 +183,7 @@ func (l *Log) relocateRanges(ctx context.Context, ranges []txidRange) error {
 	l.relocationCount++
 	directory := fmt.Sprintf("%s%s%010d", l.directory, relocatedInfix, l.relocationCount)
 	// A scan must never see an incomplete copy, so it is built outside the scanned directory.
-	temporary := filepath.Dir(l.directory) + ".relocating"
+	temporary := l.getRelocationDirectory()
 	defer func() { _ = l.disk.RemoveAll(temporary) }() // The next relocation removes what remains.
 	copies, err := copyRanges(ctx, l.disk, temporary, ranges)
 	if err != nil {

@@ -17,6 +17,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
+	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/log/replication/protocol"
@@ -94,6 +95,8 @@ type Service struct {
 
 	ownMutex  sync.Mutex // Held while an own log is opened.
 	ownCopies map[protocol.LogID]*ownCopy
+
+	erasureLock contextutil.Mutex // Held while a quarantined file is rewritten.
 
 	replyHandlers sync.Map // Message.Request to func(protocol.Message).
 

@@ -99,6 +99,8 @@ func (c *collector) removeDetachedTenants(ctx context.Context) error {
 }
 
 func (c *collector) deleteReleasedPacks(ctx context.Context) error {
+	c.writer.collectionLock.Lock()
+	defer c.writer.collectionLock.Unlock()
 	w, index := c.writer, c.writer.Index()
 	cutoff := c.clock.Now().Add(-c.grace)
 	expired := index.FindReleased(cutoff)
@@ -111,6 +113,7 @@ func (c *collector) deleteReleasedPacks(ctx context.Context) error {
 	w.mutex.Lock()
 	// This needs no index write of its own: a successor would only repeat the deletes.
 	w.index.RemoveRuns(expired)
+	w.forgetCollectedPieces()
 	w.mutex.Unlock()
 	if time.Since(c.lastSweepTime) < sweepInterval {
 		return nil

@@ -112,6 +112,7 @@ func (w *Writer) publishPack(confirmed *pendingPack) {
 		w.packStarts = append(w.packStarts, newPackStart(confirmed.directory, w.index.ShippedOffset))
 	}
 	w.index.Apply(confirmed.directory)
+	w.recordPieces(confirmed.directory)
 	w.setPendingRanges(w.pendingRanges.Merge(confirmed.addedRanges)) // The pack may repeat ranges that were forwarded since.
 	w.confirmedSequence = confirmed.directory.ConfirmedSequence
 	w.servedFlushCount, w.packLatency = confirmed.flushCount, time.Since(confirmed.submitTime)

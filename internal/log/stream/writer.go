@@ -26,6 +26,8 @@ type Writer struct {
 	packHolders sync.Map
 	// mayHaveSegments is unset while the collector knows of no segment under the stream's prefix.
 	mayHaveSegments atomic.Bool
+	// collectionLock is held while packs are deleted.
+	collectionLock contextutil.Mutex
 
 	storage
 	epoch uint64
@@ -43,6 +45,8 @@ type Writer struct {
 	confirmedSequence uint64
 	// packStarts covers the published packs that may have uncompacted pieces.
 	packStarts []packStart
+	// lastPieceSequences has the last pack of this epoch with a piece of each tenant, until that pack is collected.
+	lastPieceSequences map[chain.TenantID]uint64
 	// stored is the last index that is known to be written. It is replaced, never modified.
 	stored  storedIndex
 	changes indexChanges
@@ -75,6 +79,7 @@ func newWriter(objects storage, stored storedIndex) *Writer {
 		storage: objects, epoch: stored.Epoch, index: stored.Clone(), stored: stored,
 		cutterSignal: contextutil.NewSignal(), indexSignal: contextutil.NewSignal(), collectorSignal: contextutil.NewSignal(),
 		forwarderSignal: contextutil.NewSignal(), pendingRanges: stored.Times.GetTenants(),
+		lastPieceSequences: map[chain.TenantID]uint64{},
 	}
 }
 

@@ -59,6 +59,8 @@ func (h *Handler) listTenantEndpoints() []gateway.Endpoint {
 		{Pattern: "POST " + tenant + "/compact", Name: "compact", Role: admin, Serve: onOwner(h.newJobHandler(Tenant.Compact))},
 		{Pattern: "POST " + tenant + "/verify", Name: "verify", Role: support, Query: expectedID, Body: gateway.ManifestBody, AllowsDeleted: true,
 			AllowsID: true, Serve: onOwner(h.serveVerify)},
+		{Pattern: "POST " + tenant + "/purge", Name: "purge", Role: admin, Query: expectedID, Body: gateway.JSONBody, AllowsDeleted: true,
+			AllowsID: true, Serve: h.servePurge},
 		{Pattern: "POST " + tenant + "/move", Name: "move", Role: admin, Body: gateway.JSONBody, AllowsDeleted: true, Serve: onOwner(h.serveMove)},
 		{Pattern: "POST " + tenant + "/tokens", Name: "create_token", Role: admin, Access: owner, ForkRule: gateway.CreatorOnly,
 			Body: gateway.JSONBody, Serve: onOwner(h.serveCreateToken)},

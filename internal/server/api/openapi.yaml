@@ -326,6 +326,17 @@ paths:
       summary: Revoke one agent token, or all. The call takes 5 s, after which no node that reaches the store accepts them.
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/RevokeRequest"}}}}
       responses: {"200": {description: Revoked., content: {application/json: {schema: {$ref: "#/components/schemas/RevokeResult"}}}}, default: *error}
+  /v1/tenants/{name}/purge:
+    parameters: *tenant
+    post:
+      operationId: purge
+      summary: Erase a deleted tenant's data from every node and the store. A repetition finishes it, and gives a new receipt.
+      parameters: [*name_or_id, {$ref: "#/components/parameters/prefer"}, *expected_id]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/PurgeRequest"}}}}
+      responses:
+        "200": {description: The receipt., content: {application/json: {schema: {$ref: "#/components/schemas/PurgeResult"}}}}
+        "202": *operation
+        default: *error
   /v1/tenants/{name}/move:
     parameters: *tenant
     post:
@@ -923,6 +934,32 @@ components:
         lacks_replica: {type: boolean, description: "Set while no log replica answers, so that the tenants of the node are down."}
         problems: &strings {type: array, items: *string}
         waiting_tenants: {type: array, items: *string, description: The tenants that are down because a log cannot be recovered or their backups are damaged. Needs the admin token.}
+    PurgeRequest:
+      type: object
+      properties:
+        confirm: {type: string, description: "The tenant's name, or the id:ID in the path. A dry run needs none."}
+        dry_run: {type: boolean}
+        keep_forks: {type: boolean, description: Leave the forks that have their own copy of the data.}
+        delete_marks: {type: boolean, description: Erase the marked points too.}
+    PurgeResult:
+      type: object
+      properties:
+        name: *string
+        id: *string
+        dry_run: {type: boolean}
+        deleted_at: {type: string, format: date-time}
+        purged_at: {type: string, format: date-time, description: When the tenant became unrestorable.}
+        checked_at: {type: string, format: date-time, description: The end of this call's search for its data.}
+        complete: {type: boolean, description: Neither the store nor a registered node holds its data.}
+        forks:
+          type: array
+          description: The forks that remain.
+          items: {type: object, properties: {name: *string, id: *string, deleted: {type: boolean}, dependent: {type: boolean, description: It still reads the tenant's backup.}}}
+        marks: {type: array, items: *string, description: The marks that the tenant had before the call.}
+        refusal: {type: string, description: "In a dry run, why the purge would fail with conflict."}
+        nodes: {type: array, items: *string, description: The nodes that have confirmed their erasure.}
+        pending_nodes: {type: array, items: {type: object, properties: {node: *string, reason: *string}}, description: They erase their copies when they return.}
+        removed_nodes: {type: array, items: *string}
     RemoveNodeRequest: {type: object, required: [confirm], properties: {confirm: {type: string, description: The node id.}}}
     RemoveNodeResult: {type: object, properties: {node: *string}}
     DrainResult: {type: object, properties: {node: *string, moved_count: *integer}}

@@ -69,7 +69,7 @@ func (g *Gateway) serveLocally(c *Call, tenant Tenant, serve tenantHandler) erro
 			return err
 		}
 	}
-	err := c.checkExpectedID(tenant)
+	err := c.CheckExpectedID(tenant.ID())
 	if err == nil {
 		err = serve(c, tenant)
 	}
@@ -79,11 +79,11 @@ func (g *Gateway) serveLocally(c *Call, tenant Tenant, serve tenantHandler) erro
 	return err
 }
 
-// checkExpectedID refuses a call whose optional expected_id is not the id of the tenant that has the name now.
-func (c *Call) checkExpectedID(tenant Tenant) error {
-	if expected := c.Query.Get("expected_id"); c.Query.Has("expected_id") && expected != tenant.ID().String() {
+// CheckExpectedID refuses a call whose optional expected_id is not the id of the tenant that has the name now.
+func (c *Call) CheckExpectedID(id chain.TenantID) error {
+	if expected := c.Query.Get("expected_id"); c.Query.Has("expected_id") && expected != id.String() {
 		return failure.Errorf(failure.Conflict, "the name %q belongs to another tenant: its id is %s, expected %.100q",
-			c.TenantName, tenant.ID(), expected)
+			c.TenantName, id, expected)
 	}
 	return nil
 }
@@ -124,8 +124,8 @@ func (g *Gateway) tryRoute(ctx context.Context, name string, refresh bool, attem
 	return attempt(route)
 }
 
-// parseTenantID parses the form id:ID of a tenant's name. No name contains a colon.
-func parseTenantID(name string) (id chain.TenantID, isID bool) {
+// ParseTenantID parses the form id:ID of a tenant's name. No name contains a colon.
+func ParseTenantID(name string) (id chain.TenantID, isID bool) {
 	text, isID := strings.CutPrefix(name, "id:")
 	return id, isID && id.UnmarshalText([]byte(text)) == nil
 }
@@ -136,14 +136,14 @@ func (c *Call) isAddressedByID() bool {
 
 // IsTenantID reports whether name has the form id:ID.
 func IsTenantID(name string) bool {
-	_, isID := parseTenantID(name)
+	_, isID := ParseTenantID(name)
 	return isID
 }
 
 // findRoute looks up a second time if the first lookup fails early: the backend shares
 // a lookup among concurrent requests, and this one may have joined just before its timeout.
 func (g *Gateway) findRoute(ctx context.Context, name string, refresh bool) (Route, error) {
-	if id, isID := parseTenantID(name); isID {
+	if id, isID := ParseTenantID(name); isID {
 		return g.Router.RouteByID(ctx, id)
 	}
 	deadline := time.Now().Add(g.RouteTimeout)

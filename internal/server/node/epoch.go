@@ -18,6 +18,7 @@ import (
 	"bilberry.dev/bilberry/internal/control/datadir"
 	"bilberry.dev/bilberry/internal/control/faults"
 	"bilberry.dev/bilberry/internal/control/localcopy"
+	"bilberry.dev/bilberry/internal/control/purge"
 	"bilberry.dev/bilberry/internal/control/storeloss"
 	"bilberry.dev/bilberry/internal/control/tenant"
 	"bilberry.dev/bilberry/internal/log/nodelog"
@@ -40,6 +41,7 @@ type runningEpoch struct {
 	storeloss.Epoch
 	log     *nodelog.Log
 	backups *backup.Service
+	purges  *purge.Service
 }
 
 func (n *node) startEpoch(ctx context.Context) (*runningEpoch, error) {
@@ -83,6 +85,7 @@ func (n *node) startEpoch(ctx context.Context) (*runningEpoch, error) {
 	current.services.Go(func() { n.saveBindingPeriodically(current.lifetime, writer) })
 	current.services.Go(current.cancelWithLeader)
 	current.Tenants = tenant.Start(current.lifetime, n.newTenantOptions(current), n.lastTenants.Load())
+	current.purges = n.startPurgeService(current)
 	n.lastTenants.Store(current.Tenants)
 	n.binding.SetVersionSource(current.Tenants)
 	// Only a pack shows that this epoch exists if the index is rolled back, so one precedes the first request.
@@ -194,6 +197,7 @@ func (e *runningEpoch) stop() {
 		slog.Warn("closing the node log failed", "error", err)
 	}
 	e.Tenants.Close()
+	e.purges.Close()
 	e.services.Wait()
 }
 

@@ -28,6 +28,7 @@ import (
 	"bilberry.dev/bilberry/internal/control/packcache"
 	"bilberry.dev/bilberry/internal/control/peer"
 	"bilberry.dev/bilberry/internal/control/placement"
+	"bilberry.dev/bilberry/internal/control/purge"
 	"bilberry.dev/bilberry/internal/control/routing"
 	"bilberry.dev/bilberry/internal/control/storeguard"
 	"bilberry.dev/bilberry/internal/control/storeloss"
@@ -321,6 +322,7 @@ func (n *node) addPeerRoutes(publicHandler *api.Handler) http.Handler {
 	n.rebuilder.HandlePeers(peers)
 	n.packs.HandlePeers(peers)
 	tenant.HandlePeers(peers, n.getManager)
+	purge.HandlePeers(peers, n.getPurgeService)
 	tenant.HandleDirectoryPeers(peers, n.membership.Directory, n.getManager)
 	publicHandler.HandlePeers(peers)
 	return peers

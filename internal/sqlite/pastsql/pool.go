@@ -187,3 +187,14 @@ func (p *Pool) removePoint(point *openPoint) {
 	}
 	point.cancel()
 }
+
+// ClosePointsOf closes the points of tenant, with their sessions.
+func (p *Pool) ClosePointsOf(tenant chain.TenantID) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for key, point := range p.points {
+		if key.Tenant == tenant {
+			p.removePoint(point)
+		}
+	}
+}

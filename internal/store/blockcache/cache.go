@@ -244,3 +244,16 @@ func (c *Cache) storeValue(current *entry, value any, sizeBytes int64) {
 		c.sizeBytes[kind] -= oldest.sizeBytes
 	}
 }
+
+// RemoveIf evicts the retained values whose keys isRemoved selects.
+func (c *Cache) RemoveIf(isRemoved func(Key) bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for key, found := range c.entries {
+		if found.element != nil && isRemoved(key) {
+			c.recency[key.Kind].Remove(found.element)
+			delete(c.entries, key)
+			c.sizeBytes[key.Kind] -= found.sizeBytes
+		}
+	}
+}

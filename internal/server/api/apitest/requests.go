@@ -65,7 +65,7 @@ func BuildSampleRequest(route gateway.Endpoint, tenant, operationID string) (tar
 		"fork": `{"name":"sample-fork"}`, "move": `{"node":"node-1"}`, "create_token": `{"access":"owner"}`,
 		"revoke_tokens": `{"all":true}`, "update_settings": `{"retention":"1h"}`, "accept_loss": `{"confirm":"node-1"}`,
 		"revert": `{"txid":1}`, "restore_table": `{"table":"t"}`,
-		"remove_node": `{"confirm":"node-1"}`, "create_mark": `{"name":"sample"}`,
+		"purge": `{"dry_run":true}`, "remove_node": `{"confirm":"node-1"}`, "create_mark": `{"name":"sample"}`,
 	}
 	queries := map[string]string{"read_diff": "?from_txid=0"}
 	return strings.NewReplacer("{name}", tenant, "{mark}", "sample", "{node}", "node-1", "{id}", operationID).Replace(route.Pattern) + queries[route.Name],
