@@ -19,7 +19,7 @@ A failed statement keeps its rows after `ON CONFLICT FAIL`, and also if SQLite s
 
 A virtual table calls the hook only for its shadow tables. Those cannot give its rows: an R-Tree's node split replaces rows of `_rowid` exactly as an update does. The engine wraps `xUpdate`, and uses the growth of one shadow table only for what `REPLACE` and the FTS5 commands remove. The first version reported a deletion from `search_data`, because a write through the blob API reaches the hook as one.
 
-`DROP TABLE` is not counted, since that would read the table once more within the query timeout. The commit names the table instead. `VACUUM` changes the schema cookie, and is not reported as a schema change.
+`DROP TABLE` was at first not counted, to save a read of the table within the query timeout. A search by `min_rows` then missed the drop of 2 million rows, and a rebuild that lost rows showed only its insertions. A `count(*)` now precedes the drop. It reads the smallest b-tree of the table, which the drop reads too. `VACUUM` changes the schema cookie, and is not reported as a schema change.
 
 The property test compares with stock SQLite, on which temporary triggers count. With self-referencing foreign keys and `REPLACE`, the two databases disagreed on whether a statement fails, so the generator has none, and examples cover the cascade.
 

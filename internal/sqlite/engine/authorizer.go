@@ -52,12 +52,12 @@ func indexPragmas(namesByPolicy map[pragmaPolicy]string) map[string]pragmaPolicy
 
 // authorize is SQLite's authorizer. It refuses what would defeat capture or a
 // limit, and records the properties of the statement being compiled.
-func (c *connection) authorize(action sqlite3.AuthorizerActionCode, first, second, schema, trigger string) sqlite3.AuthorizerReturnCode {
+func (c *connection) authorize(action sqlite3.AuthorizerActionCode, first, second, schema, _ string) sqlite3.AuthorizerReturnCode {
 	statement := c.current
 	if statement == nil {
 		return sqlite3.AUTH_OK
 	}
-	c.recordCountedAction(action, first, second, schema, trigger)
+	c.recordCountedAction(action, first, second, schema)
 	if len(c.math.tables) > 0 {
 		statement.usesMathTable = statement.usesMathTable || c.math.isAccessedBy(action, first, second)
 	}

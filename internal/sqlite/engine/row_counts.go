@@ -12,11 +12,12 @@ import (
 )
 
 // The commit log takes its row counts from SQLite's pre-update hook, which also reports triggers, foreign-key
-// actions, REPLACE and WITHOUT ROWID tables. Three cases need more; see journal/commit-log.md.
+// actions, REPLACE and WITHOUT ROWID tables. Four cases need more; see journal/commit-log.md.
 //
 //   - The hook would turn the truncation of a table into a loop over its rows. So a DELETE that reads
 //     no column and fires no trigger runs without it, and changes() gives its count.
 //   - CREATE TABLE AS does not call the hook, so the new table is counted.
+//   - Nor does DROP TABLE, so dropped_rows.go counts the table first.
 //   - A virtual table calls it only for its shadow tables. virtual_rows.go counts its own rows.
 
 // The offsets of fields in the structs of the 32-bit SQLite build.
@@ -46,11 +47,14 @@ type rowCounter struct {
 // countedActions is what the authorizer records of a statement for its row counts.
 type countedActions struct {
 	needsRowHook bool
+	// hasDeletion is set by the first DELETE of a compilation. A later one belongs to a trigger, whose name may be empty.
+	hasDeletion bool
 	// deletedTable is the main table of a DELETE, and schemaTable that of a schema statement, if they are not nil.
 	deletedTable, schemaTable *string
 	// createdTable is a schemaTable that IF NOT EXISTS may still leave as it is.
 	createdTable  *string
 	savepointHash uint64
+	dropped       droppedRows
 }
 
 // configureRowCounts follows the registration of the virtual table modules.
@@ -122,7 +126,7 @@ func (h sqliteHeap) hasText(address uint32, text string) bool {
 }
 
 // recordCountedAction receives the authorizer's arguments for the current statement.
-func (c *connection) recordCountedAction(action sqlite3.AuthorizerActionCode, first, second, schema, trigger string) {
+func (c *connection) recordCountedAction(action sqlite3.AuthorizerActionCode, first, second, schema string) {
 	if c.rows.module == nil || c.countRunningStatements() > 0 {
 		return
 	}
@@ -133,14 +137,14 @@ func (c *connection) recordCountedAction(action sqlite3.AuthorizerActionCode, fi
 	case keyword == keywordSchema:
 		actions.recordSchemaAction(action, first, second, schema)
 	case keyword != keywordChange && keyword != keywordWith:
-	case action != sqlite3.AUTH_DELETE || trigger != "":
+	case action != sqlite3.AUTH_DELETE || actions.hasDeletion:
 		// SQLite decides on a truncation after it has authorized the DELETE, also that of a trigger.
 		actions.needsRowHook = true
 		c.setRowHook(true)
 	case schema == "main":
-		actions.deletedTable = new(first)
+		actions.deletedTable, actions.hasDeletion = new(first), true
 	default:
-		actions.deletedTable = nil
+		actions.deletedTable, actions.hasDeletion = nil, true
 	}
 }
 
@@ -187,6 +191,9 @@ func (e *execution) runCounted() error {
 	if c.rows.module == nil {
 		return c.run(e.output)
 	}
+	if err := e.countDroppedRows(); err != nil {
+		return err
+	}
 	createsRows := statement.keyword == keywordSchema && statement.createdTable != nil && isCreateAs(e.statement.SQL)
 	if createsRows || statement.isCountedByChanges() {
 		// The count is known only after the statement, which must therefore not commit.
@@ -195,6 +202,7 @@ func (e *execution) runCounted() error {
 		}
 	}
 	c.setRowHook(statement.needsRowHook)
+	statement.hasDeletion = false // SQLite may compile the statement again.
 	err := c.run(e.output)
 	switch {
 	case c.sqlite.GetAutocommit():
@@ -224,12 +232,17 @@ func (e *execution) countCreatedRows(table string) {
 	c := e.session.connection
 	e.session.watchConnection(c)
 	defer c.files.watchdog.finishWatch()
-	err := c.visitRows("SELECT count(*) FROM main."+sqlite3.QuoteIdentifier(table), func(row []string) error {
-		rowCount, err := strconv.ParseUint(row[0], 10, 64)
-		c.rows.tally.addChange(commitlog.Table{Name: table, RowCounts: commitlog.RowCounts{Inserted: rowCount}})
+	rowCount, err := c.countTableRows(table)
+	c.rows.tally.addChange(commitlog.Table{Name: table, RowCounts: commitlog.RowCounts{Inserted: rowCount}})
+	c.rows.tally.isIncomplete = c.rows.tally.isIncomplete || err != nil
+}
+
+func (c *connection) countTableRows(table string) (rowCount uint64, _ error) {
+	err := c.visitRows("SELECT count(*) FROM main."+sqlite3.QuoteIdentifier(table), func(row []string) (err error) {
+		rowCount, err = strconv.ParseUint(row[0], 10, 64)
 		return err
 	})
-	c.rows.tally.isIncomplete = c.rows.tally.isIncomplete || err != nil
+	return rowCount, err
 }
 
 // countSchemaChange marks the tables that the current statement has defined.
@@ -238,7 +251,9 @@ func (c *connection) countSchemaChange() {
 	if statement == nil || statement.schemaTable == nil {
 		return
 	}
-	c.rows.tally.addChange(commitlog.Table{Name: *statement.schemaTable, IsSchemaChanged: true})
+	counts := commitlog.RowCounts{Deleted: statement.dropped.count}
+	c.rows.tally.addChange(commitlog.Table{Name: *statement.schemaTable, RowCounts: counts, IsSchemaChanged: true})
+	c.rows.tally.isIncomplete = c.rows.tally.isIncomplete || statement.dropped.isUnknown
 	if _, newName, isRename := parseRenamedTable(statement.sqlite.SQL()); isRename {
 		c.rows.tally.addChange(commitlog.Table{Name: newName, IsSchemaChanged: true})
 	}

@@ -28,6 +28,8 @@ type auditedDatabase struct {
 	stock *sqlite3.Conn
 }
 
+var droppedTable = regexp.MustCompile(`^DROP TABLE (?:IF EXISTS )?(\w+)`)
+
 var virtualWrite = regexp.MustCompile(`^(INSERT|UPDATE|DELETE)(?: OR \w+)?(?: INTO| FROM)? (\w+_(?:search|ranges))\b`)
 
 func (d auditedDatabase) execute(format string, arguments ...any) {
@@ -90,7 +92,10 @@ func (d auditedDatabase) runStatement(sql string) error {
 	if verb, _, _ := strings.Cut(sql, " "); !slices.Contains([]string{"CREATE", "DROP", "ALTER"}, verb) {
 		return d.stock.Exec(sql)
 	}
-	before := d.readDefinitions()
+	before, droppedCount := d.readDefinitions(), uint64(0)
+	if match := droppedTable.FindStringSubmatch(sql); match != nil && before[match[1]] != "" {
+		droppedCount = d.countRows(match[1])
+	}
 	if err := d.stock.Exec(sql); err != nil {
 		return err
 	}
@@ -107,7 +112,7 @@ func (d auditedDatabase) runStatement(sql string) error {
 		if before[table] == after[table] {
 			continue
 		}
-		d.execute("INSERT INTO audit VALUES ('%s', 0, 0, 0, 1)", table)
+		d.execute("INSERT INTO audit VALUES ('%s', 0, 0, %d, 1)", table, droppedCount)
 		if before[table] == "" && strings.HasPrefix(sql, "CREATE TABLE") {
 			d.execute("INSERT INTO audit SELECT '%s', count(*), 0, 0, 0 FROM %[1]s", table)
 			d.auditTable(table)

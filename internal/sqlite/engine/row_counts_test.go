@@ -93,7 +93,7 @@ func TestLastCommitHasItsRowCounts(t *testing.T) {
 		"BEGIN | CREATE TABLE IF NOT EXISTS plain AS SELECT 1 | DELETE FROM keyed | COMMIT":   "Keyed 0/0/3",
 		"BEGIN | SAVEPOINT a | DROP TABLE plain | ROLLBACK TO a | DELETE FROM keyed | COMMIT": "Keyed 0/0/3",
 		"CREATE TABLE serial(id INTEGER PRIMARY KEY AUTOINCREMENT, code UNIQUE)":              "schema, serial* 0/0/0",
-		"DROP TABLE tree":                     "schema, tree* 0/0/0",
+		"DROP TABLE tree":                     "schema, tree* 0/0/3",
 		"ALTER TABLE plain RENAME TO renamed": "schema, plain* 0/0/0, renamed* 0/0/0",
 		"ALTER TABLE tree ADD COLUMN extra | ALTER TABLE tree DROP COLUMN extra": "schema, tree* 0/0/0",
 		"CREATE INDEX by_parent ON tree(parent)":                                 "schema, tree* 0/0/0",
@@ -102,7 +102,7 @@ func TestLastCommitHasItsRowCounts(t *testing.T) {
 		"PRAGMA user_version=3":                                                  "",
 
 		"CREATE VIRTUAL TABLE other USING fts5(body)":                                                                    "schema, other* 0/0/0",
-		"DROP TABLE search":                                                                                              "schema, search* 0/0/0",
+		"DROP TABLE search":                                                                                              "schema, search* 0/0/3",
 		"ALTER TABLE search RENAME TO renamed | DELETE FROM renamed":                                                     "renamed 0/0/3",
 		"UPDATE search SET body = 'new' WHERE rowid > 1":                                                                 "search 0/2/0",
 		"REPLACE INTO search(rowid, body) VALUES (1, 'new'), (9, 'new')":                                                 "search 2/0/1",
@@ -115,6 +115,16 @@ func TestLastCommitHasItsRowCounts(t *testing.T) {
 		"CREATE VIRTUAL TABLE bare USING fts5(a, content='', columnsize=0) | INSERT INTO bare(rowid, a) VALUES (1, 'x') | " +
 			"INSERT INTO bare(bare, rowid, a) VALUES ('delete', 1, 'x')": "bare 0/0/1",
 		"CREATE VIRTUAL TABLE temp.search USING fts5(a) | BEGIN | INSERT INTO search VALUES (1) | DELETE FROM plain | COMMIT": "plain 0/0/3",
+
+		"DROP TABLE IF EXISTS main.KEYED": "schema, Keyed* 0/0/3",
+		"BEGIN | DELETE FROM plain WHERE id = 1 | DROP TABLE plain | DROP TABLE IF EXISTS plain | COMMIT": "schema, plain* 0/0/3",
+		"CREATE TEMP TABLE plain(a) | BEGIN | DROP TABLE plain | DELETE FROM keyed | COMMIT":              "Keyed 0/0/3",
+		"CREATE TABLE boxes_content(a) | DROP TABLE boxes":                                                "schema, boxes* 0/0/3",
+		"CREATE VIRTUAL TABLE terms USING fts5vocab(search, row) | DROP TABLE terms":                      "schema, terms* 0/0/0",
+		"CREATE VIRTUAL TABLE bare USING fts5(a, content='', columnsize=0) | DROP TABLE bare":             "schema, uncounted",
+		"CREATE VIEW broken AS SELECT * FROM plain | DROP TABLE plain | DROP TABLE search":                "schema, search* 0/0/3",
+
+		`CREATE TRIGGER "" AFTER DELETE ON keyed BEGIN DELETE FROM plain; END | DELETE FROM keyed`: "Keyed 0/0/3, plain 0/0/3",
 
 		"BEGIN | " + strings.Repeat("SAVEPOINT a | ", 17<<10) + "DELETE FROM plain | COMMIT": "uncounted",
 		"CREATE TABLE " + strings.Repeat("n", 2000) + "(a)":                                  "schema, uncounted",
@@ -151,6 +161,15 @@ func TestRowsOfAFailedStatementAreCountedIfTheyStay(t *testing.T) {
 		requireValue(t, session, "SELECT count(*) FROM typed", 1+expectedCount)
 		require.Equal(t, fmt.Sprintf("typed %d/0/0", 1+expectedCount), formatSummary((*summaries)[1]))
 	}
+}
+
+func TestTableThatCannotBeCountedIsStillDropped(t *testing.T) {
+	path := createStockFile(t, `CREATE TABLE items(name TEXT PRIMARY KEY COLLATE nocase) WITHOUT ROWID; INSERT INTO items VALUES ('a');
+		PRAGMA writable_schema=ON; UPDATE sqlite_schema SET sql = replace(sql, 'nocase', 'absent')`)
+	fixture := enginetest.Open(t, enginetest.Options{ImportPath: path})
+	summaries := recordSummaries(fixture)
+	executeAll(t, fixture.OpenSession(t), "DROP TABLE items")
+	require.Equal(t, "schema, uncounted", formatSummary((*summaries)[0]))
 }
 
 func TestUnqualifiedDeleteStillTruncates(t *testing.T) {
