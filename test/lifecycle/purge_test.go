@@ -182,7 +182,7 @@ func TestPurgeErasesFormerOwnersReplicasAndStandbysAndANodeThatReturns(t *testin
 		})
 		require.Equal(t, receipt.PurgedAt, f.requireCompletePurge(name, confirmedPurge).PurgedAt)
 		_, err = f.admin.RestoreTenant(f.ctx, name, chain.Point{})
-		f.requireCode(failure.PointExpired, err)
+		f.requireCode(failure.TenantNotFound, err)
 	})
 }
 
