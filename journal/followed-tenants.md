@@ -52,5 +52,4 @@ The run of 1.002 s was at a load of 145. At 4 GB the copy took 35 to 48 s and th
 - The mirror could hold commits that were newer than its first copy of the manifest, and then resolved a time in a period that was not captured. It now copies a new period before any later commit.
 - A copy that another tool made has no such order. `cluster recover` marks the times after its compacted position as uncertain.
 - A later watermark replaced the one from before a gap in the txids. The manifest now keeps it in `gap_watermarks`.
-
-One case remains. If both copies of the source's manifest are damaged when a period is announced, the mirror copies the later commits without the period.
+- With both copies of the source's manifest damaged, the mirror copied commits without the period before them. Holding the stream would delay every other tenant on it, so the mirror sets `missed_announcement` instead. A first copy that has read an older manifest and has yet to write its fence is not covered.

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
-	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/pack"
@@ -133,9 +132,12 @@ func (s *streamSync) copyRestrictions(ctx context.Context) error {
 	maps.DeleteFunc(s.urgent, func(_ chain.TenantID, isUrgent bool) bool { return !isUrgent })
 	ids := slices.Collect(maps.Keys(s.urgent))
 	err := parallel.ForEach(ctx, ids, tenantConcurrency, func(ctx context.Context, id chain.TenantID) error {
-		err := (&tenantSync{Mirror: s.Mirror, id: id}).restrictStored(ctx)
-		isOutage := failure.CodeOf(err) == failure.Unavailable && !errors.Is(err, objectstore.ErrUnreadable)
-		if isOutage || errors.Is(err, register.ErrConflict) {
+		tenant := &tenantSync{Mirror: s.Mirror, id: id}
+		err := tenant.restrictStored(ctx)
+		if err != nil && !isTransientError(err) {
+			err = tenant.markMissingPeriods(ctx)
+		}
+		if isTransientError(err) {
 			return fmt.Errorf("copy the revocations of tenant %s: %w", id, err)
 		}
 		return ctx.Err()

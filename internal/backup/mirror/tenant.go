@@ -146,7 +146,8 @@ func (s *tenantSync) tryUpdate(ctx context.Context) error {
 		return err
 	}
 	s.isRepeated = previous != nil && previous.Revision == s.original.Revision
-	if s.stored.hasState() && s.stored.getSourceVersion() == s.original.GetVersion() && s.stored.Compacted == s.original.Manifest.Compacted {
+	if s.stored.hasState() && s.stored.getSourceVersion() == s.original.GetVersion() && s.stored.Compacted == s.original.Manifest.Compacted &&
+		!s.stored.MayLackPeriods() {
 		return s.collectGarbage(ctx)
 	}
 	if err := s.prepareStoredManifest(ctx); err != nil {

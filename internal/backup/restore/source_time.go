@@ -28,6 +28,10 @@ func (v *view) checkCaptured(ctx context.Context, limit chain.Time, resolved cha
 	if period, isFound := m.Source.FindPeriod(limit); isFound {
 		return newPeriodError(period, limit)
 	}
+	if m.MayLackPeriods() && limit > m.FindSourceClosedTime(m.Compacted) {
+		return failure.Errorf(failure.NotBackedUp,
+			"the mirror could not read the source's manifest, so %s may be in a period that the agent did not capture; select a txid", limit)
+	}
 	if m.Source.IsCutOver && resolved.Txid >= m.Source.Watermark.Txid {
 		return nil
 	}

@@ -110,7 +110,7 @@ func (r *recovery) truncateManifest(ctx context.Context, plan *chainPlan) (err e
 	} else if m.UncertainTimes, err = timerecord.ReadRanges(ctx, r.store, m.Tenant, m.UncertainTimes...); err != nil {
 		return err
 	}
-	if m.Mirror == nil && m.IsFollowing() && last.Txid > m.Compacted.Txid {
+	if (m.Mirror == nil && m.IsFollowing() || m.MayLackPeriods()) && last.Txid > m.Compacted.Txid {
 		// The manifest of a copy may be older than its packs, and then lacks the uncaptured periods between their commits.
 		m.AddSourcePeriod(manifest.SourcePeriod{IsCaptured: true, Range: chain.Range{
 			FromTxid: m.Compacted.Txid, ToTxid: last.Txid, FromTime: m.FindSourceClosedTime(m.Compacted) + 1, ToTime: last.Time - 1,

@@ -19,6 +19,13 @@ type MirrorState struct {
 	Branches []Branch `json:"branches,omitempty"`
 	// Scrub is the last complete read of the tenant's objects in the mirror, or else their first copy.
 	Scrub MirrorScrub `json:"scrub,omitzero"`
+	// HasMissedAnnouncement is set for a followed tenant until a later manifest, which the source has announced, is readable.
+	HasMissedAnnouncement bool `json:"missed_announcement,omitempty"`
+}
+
+// MayLackPeriods reports whether the mirrored commits after m.Compacted may follow a SourcePeriod that m does not have.
+func (m *Manifest) MayLackPeriods() bool {
+	return m.IsFollowing() && m.Mirror != nil && m.Mirror.HasMissedAnnouncement
 }
 
 // MirrorScrub is the result of a scrub of a mirrored tenant.
