@@ -84,6 +84,9 @@ func (r *revert) runAttempts(tables []*stage) (isSettled bool) {
 	checks := r.listForeignKeyChecks(tables)
 	for range min(max(maxAttemptedRows/max(rowCount, 1), minAttemptCount), maxAttemptCount) {
 		for _, t := range tables {
+			if t.primaryKey != nil {
+				r.assignRowIDs(t)
+			}
 			r.countPendingRows(t)
 		}
 		r.execute("SAVEPOINT " + attemptSavepoint)

@@ -43,7 +43,8 @@ func (r *revert) markChangedRows(t *stage) {
 	var isUnchanged []string
 	for index, column := range t.columns {
 		condition := buildSameValue("t."+quote(column.name), fmt.Sprint("i.a", index))
-		if r.request.MergeColumns {
+		isInPrimaryKey := slices.ContainsFunc(t.primaryKey, func(key keyColumn) bool { return isSameName(key.name, column.name) })
+		if r.request.MergeColumns && !isInPrimaryKey {
 			condition = fmt.Sprintf("(k.mask & %d = 0 OR %s)", getColumnBit(index), condition)
 		}
 		isUnchanged = append(isUnchanged, condition)
@@ -64,18 +65,26 @@ func (r *revert) markChangedRows(t *stage) {
 		r.execute("UPDATE " + t.keys + " SET is_moved = 1 WHERE operation = 'update'")
 	}
 	if t.primaryKey != nil {
-		rowID := quote(t.key[0].name)
-		r.execute("UPDATE " + t.keys + " AS k SET new_rowid = id + max((SELECT max(" + rowID + ") FROM " + t.getLiveName() + "), (SELECT max(k0) FROM " +
-			t.keys + ")) WHERE " + t.buildHasPrimaryKey() + " AND EXISTS (SELECT 1 FROM " + t.getLiveName() + " t WHERE t." + rowID + " = k.k0)")
 		r.markReplacedRows(t)
 	}
 }
 
-// markReplacedRows gives a deletion and an insertion with one primary key, as REPLACE makes them, the conflict of either.
+// assignRowIDs gives a deleted row a new hidden rowid if a row that stays has taken its own.
+func (r *revert) assignRowIDs(t *stage) {
+	rowID := quote(t.key[0].name)
+	r.execute("UPDATE " + t.keys + " AS k SET new_rowid = id + max((SELECT max(" + rowID + ") FROM " + t.getLiveName() + "), (SELECT max(k0) FROM " +
+		t.keys + ")) WHERE " + t.buildHasPrimaryKey() + " AND EXISTS (SELECT 1 FROM " + t.getLiveName() + " t WHERE t." + rowID + " = k.k0)" +
+		" AND NOT EXISTS (SELECT 1 FROM " + t.keys + " other WHERE other.k0 = k.k0 AND other.operation = 'insert' AND other.reason ISNULL)")
+}
+
+// markReplacedRows gives a deletion and an insertion the conflict of either if they are one row: if they have one primary
+// key, as REPLACE makes them, or else one hidden rowid, as an UPDATE of the primary key makes them.
 func (r *revert) markReplacedRows(t *stage) {
-	matches := joinEach(t.primaryKey, " AND ", func(index int, _ keyColumn) string { return fmt.Sprintf("other.p%d = k.p%[1]d", index) })
-	r.execute("UPDATE " + t.keys + " AS marked SET reason = found.reason, later_txid = found.later_txid FROM (SELECT other.id, k.reason, k.later_txid FROM " +
-		t.keys + " k CROSS JOIN " + t.keys + " other ON " + matches + " WHERE k.reason NOTNULL AND other.reason ISNULL LIMIT -1) found WHERE marked.id = found.id")
+	isRenamed := "other.k0 = k.k0 AND NOT " + t.buildIsReplaced("k") + " AND NOT " + t.buildIsReplaced("other")
+	for _, isSameRow := range []string{t.buildSamePrimaryKey("other", "k"), isRenamed} {
+		r.execute("UPDATE " + t.keys + " AS marked SET reason = found.reason, later_txid = found.later_txid FROM (SELECT other.id, k.reason, k.later_txid FROM " +
+			t.keys + " k CROSS JOIN " + t.keys + " other ON " + isSameRow + " WHERE k.reason NOTNULL AND other.reason ISNULL LIMIT -1) found WHERE marked.id = found.id")
+	}
 }
 
 // rowFailure holds the rows of a stage that have failed in an attempt. It is in memory,

@@ -145,8 +145,32 @@ func (r *revert) findForeignKeyFailures(checks []*foreignKeyCheck) (failures []r
 		}
 		if mask := c.child.findMask(c.ChildColumns); c.child.pending.Inserted > 0 || c.child.updatedMask&mask != 0 {
 			failures = append(failures, r.findFailure(c.child, assignment, fmt.Sprint("SELECT k.id FROM ", c.child.keys, " k", child,
-				c.child.buildLiveMatch("c"), " WHERE k.reason ISNULL AND k.operation != 'insert' AND k.mask & ", mask, " AND ", c.buildIsOrphan()))...)
+				c.child.buildLiveMatch("c"), " WHERE k.reason ISNULL AND k.operation != 'insert' AND k.mask & ", mask, " AND (",
+				c.buildIsOrphan(), " OR ", c.buildHasOtherParent(), ")"))...)
 		}
 	}
 	return failures
+}
+
+// buildHasOtherParent returns the condition that the child row c refers to the former key of a skipped parent, which
+// another row has taken. A deleted parent counts as the same row if the commits replaced it, or if it has returned as it was.
+func (c *foreignKeyCheck) buildHasOtherParent() string {
+	t := c.parent
+	if t == nil || t.pending.conflictCount == 0 || slices.ContainsFunc(c.ParentColumns, func(name string) bool { return t.findColumn(name) < 0 }) {
+		return "0"
+	}
+	hasFormerKey := joinEach(c.ParentColumns, " AND ", func(_ int, name string) string {
+		return fmt.Sprintf("p.%s = +i.b%d", quote(name), t.findColumn(name))
+	})
+	var hasFormerValues []string
+	for index, column := range t.columns {
+		hasFormerValues = append(hasFormerValues, buildSameValue("p."+quote(column.name), fmt.Sprint("i.b", index)))
+	}
+	key := joinEach(t.key, ", ", func(_ int, column keyColumn) string {
+		return "+p." + quote(column.name) + " COLLATE " + column.collation
+	})
+	otherParents := fmt.Sprint("SELECT ", key, " FROM ", t.keys, " k CROSS JOIN ", t.images, " i ON i.id = k.id CROSS JOIN ", t.getLiveName(),
+		" p ON ", hasFormerKey, " WHERE k.reason NOTNULL AND k.mask & ", t.findMask(c.ParentColumns), " AND NOT CASE k.operation",
+		" WHEN 'delete' THEN ", t.buildIsReplaced("k"), " OR ", buildConjunction(hasFormerValues), " ELSE ", buildKeyMatch("p", t.key, "k.k"), " END")
+	return "EXISTS (SELECT 1 FROM " + t.getLiveName() + " p WHERE " + c.buildParentMatch("+") + " AND (" + key + ") IN (" + otherParents + "))"
 }

@@ -198,6 +198,33 @@ func TestRevertEqualsReplayWithoutTheCommit(t *testing.T) {
 	require.Greater(t, counters.skippedCount.Load(), int64(*seedCount))
 }
 
+// TestRevertFollowsPrimaryKeysAcrossHiddenRowIDs has commits that give the rowids of a table to other rows.
+func TestRevertFollowsPrimaryKeysAcrossHiddenRowIDs(t *testing.T) {
+	var counters revertCounters
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		h := newRandomHistory(t, seed, sqlgen.RichOptions{})
+		h.commit("CREATE TABLE tags(name TEXT PRIMARY KEY, version)")
+		h.recordRows()
+		for round := range 20 {
+			for index := range 1 + h.random.IntN(4) {
+				name, version := h.random.IntN(8), round*4+index
+				reload := "DELETE FROM tags"
+				for _, inserted := range h.random.Perm(8)[:5] {
+					reload += fmt.Sprintf("; INSERT INTO tags VALUES (%d, %d)", inserted, version)
+				}
+				h.commit([]string{
+					reload, fmt.Sprintf("REPLACE INTO tags VALUES (%d, %d)", name, version), fmt.Sprintf("DELETE FROM tags WHERE name = %d", name),
+					fmt.Sprintf("UPDATE tags SET version = %d WHERE name = %d", version, name),
+					fmt.Sprintf("UPDATE OR IGNORE tags SET name = %d WHERE name = %d", h.random.IntN(8), name),
+				}[h.random.IntN(5)])
+				h.recordRows()
+			}
+			h.checkRevert(&counters)
+		}
+	})
+	require.Greater(t, min(counters.exactCount.Load(), counters.skippedCount.Load()), int64(*seedCount))
+}
+
 func TestRevertAcrossAlterationsKeepsConstraintsOrIsRefused(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		h := newRandomHistory(t, seed, sqlgen.RichOptions{})

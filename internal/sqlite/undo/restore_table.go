@@ -9,6 +9,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/progress"
+	"bilberry.dev/bilberry/internal/sqlite/engine"
 	"bilberry.dev/bilberry/internal/sqlite/rowdiff"
 )
 
@@ -181,10 +182,13 @@ func (r *tableRestore) listAttachedObjects() schema {
 	if !r.isRenamed() {
 		return slices.Concat(schema{r.source}, r.past.schema.listAttached(kindIndex, r.source.name), triggers)
 	}
-	// A change to a second copy of the rows must not reach the search index of the first.
+	// A change to a second copy of the rows must not reach the search index of the first. A change to
+	// a parent reaches both copies, and must not have the effects of their triggers twice.
+	cascadedEvents := r.past.listCascadedEvents(r.source.name)
 	for _, object := range triggers {
 		parsed := parseTrigger(object)
-		if !slices.ContainsFunc(r.pastIndexes, func(index *searchIndex) bool { return len(parsed.listStatements(index.name)) > 0 }) {
+		writesIndex := slices.ContainsFunc(r.pastIndexes, func(index *searchIndex) bool { return len(parsed.listStatements(index.name)) > 0 })
+		if !writesIndex && !slices.Contains(cascadedEvents, parsed.event) {
 			r.execute(parsed.buildTemporary())
 		}
 	}
@@ -195,6 +199,19 @@ func (r *tableRestore) listAttachedObjects() schema {
 		r.execute("DROP TRIGGER temp." + quote(object.name))
 	}
 	return renamed
+}
+
+// listCascadedEvents returns the trigger events that the actions of the foreign keys of table cause in it.
+func (s *session) listCascadedEvents(table string) (events []string) {
+	s.visitRows(`SELECT on_delete = 'CASCADE', on_delete LIKE 'SET %' OR on_update NOT IN ('NO ACTION', 'RESTRICT')
+		FROM builtin.pragma_foreign_key_list(?, 'main')`, func(row []engine.Value) {
+		for index, event := range []string{eventDelete, eventUpdate} {
+			if row[index].Integer != 0 {
+				events = append(events, event)
+			}
+		}
+	}, newText(table))
+	return events
 }
 
 func (r *tableRestore) writeTable(plan restorePlan, attached schema) {

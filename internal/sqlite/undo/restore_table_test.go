@@ -58,6 +58,18 @@ func TestCopyHasItsOwnIndexesAndTriggers(t *testing.T) {
 	d.checkIntegrity()
 }
 
+func TestForeignKeyActionFiresNoTriggerOfACopy(t *testing.T) {
+	d := openTenant(t, enginetest.Options{}, family+`; CREATE TABLE log(event);
+		CREATE TABLE n(p REFERENCES p ON DELETE SET NULL); INSERT INTO n VALUES (1);
+		CREATE TRIGGER c_delete AFTER DELETE ON c BEGIN INSERT INTO log VALUES ('delete'); END;
+		CREATE TRIGGER c_update AFTER UPDATE ON c BEGIN SELECT 1; END;
+		CREATE TRIGGER n_update AFTER UPDATE ON n BEGIN INSERT INTO log VALUES ('update'); END`)
+	require.Equal(t, []string{"old_c_c_update"}, d.requireRestore(adminapi.RestoreTableRequest{Table: "c", NewName: "old_c"}).Triggers)
+	d.requireRestore(adminapi.RestoreTableRequest{Table: "n", NewName: "old_n"})
+	d.commit("DELETE FROM p WHERE id = 1")
+	require.Equal(t, "'delete'; 'update'", d.query("SELECT * FROM log ORDER BY 1"))
+}
+
 func TestReplacementKeepsChildrenAndTheSequence(t *testing.T) {
 	d := openTenant(t, enginetest.Options{}, `CREATE TABLE p(id INTEGER PRIMARY KEY AUTOINCREMENT, name);
 		CREATE TABLE c(p REFERENCES p ON DELETE CASCADE); INSERT INTO p VALUES (1, 'a'); INSERT INTO c VALUES (1)`,

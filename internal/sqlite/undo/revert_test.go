@@ -90,6 +90,44 @@ var revertCases = map[string]revertCase{
 		setup: users, mistake: "REPLACE INTO u VALUES ('ada', 'x')", later: []string{"INSERT INTO u VALUES ('eve', 'a')"},
 		query: "SELECT * FROM u ORDER BY 1", expected: "'ada' 'x'; 'bob' 'b'; 'eve' 'a'", conflicts: []string{`u {"rowid":1} constraint`, `u {"rowid":3} constraint`},
 	},
+	"rows that were inserted again in another order": {
+		setup:   users + "; INSERT INTO u VALUES ('cy', 'c')",
+		mistake: "DELETE FROM u; INSERT INTO u VALUES ('cy', 1), ('ada', 2), ('bob', 3)", later: []string{"DELETE FROM u WHERE name = 'cy'"},
+		query: "SELECT * FROM u ORDER BY 1", expected: "'ada' 'a'; 'bob' 'b'", conflicts: []string{`u {"rowid":1} deleted`, `u {"rowid":3} deleted`},
+	},
+	"changed primary key keeps its hidden rowid": {
+		setup: users, mistake: "UPDATE u SET name = upper(name)", query: "SELECT rowid, name FROM u ORDER BY 1", expected: "1 'ada'; 2 'bob'",
+	},
+	"row with a changed primary key is not duplicated": {
+		setup: users, mistake: "UPDATE u SET name = upper(name)", later: []string{"UPDATE u SET email = 'x' WHERE name = 'ADA'"},
+		query: "SELECT name FROM u ORDER BY 1", expected: "'ADA'; 'bob'", conflicts: []string{`u {"rowid":1} changed`, `u {"rowid":1} changed`},
+	},
+	"merge_columns with values_only skips another row with the hidden rowid": {
+		setup:   "CREATE TABLE u(name TEXT PRIMARY KEY, plan); INSERT INTO u VALUES ('ada', 'pro'), ('bob', 'max')",
+		mistake: "UPDATE u SET plan = 'free'", later: []string{"DELETE FROM u WHERE name = 'bob'", "INSERT INTO u VALUES ('eve', 'free')"},
+		request: adminapi.RevertRequest{MergeColumns: true, ValuesOnly: true},
+		query:   "SELECT * FROM u ORDER BY 1", expected: "'ada' 'pro'; 'eve' 'free'", conflicts: []string{`u {"rowid":2} changed`},
+	},
+	"children do not return to another parent with the reused id": {
+		setup:   family + "; CREATE TABLE n(id INTEGER PRIMARY KEY, p REFERENCES p ON DELETE SET NULL); INSERT INTO n VALUES (1, 1), (2, 2)",
+		mistake: "DELETE FROM p", later: []string{"INSERT INTO p(code) VALUES ('other')"},
+		query: "SELECT 'c', * FROM c UNION ALL SELECT 'n', * FROM n", expected: "'c' 20 2; 'n' 1 NULL; 'n' 2 2",
+		conflicts: []string{`c {"id":10} foreign_key`, `n {"id":1} foreign_key`, `p {"id":1} key_reused`},
+	},
+	"children return to a parent that was inserted again as it was": {
+		setup: family, mistake: "DELETE FROM p", later: []string{"INSERT INTO p VALUES (1, 'a')"},
+		query: "SELECT * FROM c", expected: "10 1; 20 2", conflicts: []string{`p {"id":1} key_reused`},
+	},
+	"children return to a replaced parent": {
+		setup:   users + "; CREATE TABLE c(name REFERENCES u ON DELETE CASCADE); INSERT INTO c VALUES ('ada')",
+		mistake: "REPLACE INTO u VALUES ('ada', 'x')", later: []string{"UPDATE u SET email = 'y' WHERE name = 'ada'"},
+		query: "SELECT * FROM c", expected: "'ada'", conflicts: []string{`u {"rowid":1} key_reused`, `u {"rowid":3} changed`},
+	},
+	"children do not follow a unique key to another parent": {
+		setup:   family + "; CREATE TABLE d(code REFERENCES p(code) ON UPDATE CASCADE); INSERT INTO d VALUES ('a'), ('b')",
+		mistake: "UPDATE p SET code = upper(code)", later: []string{"INSERT INTO p VALUES (3, 'a')"},
+		query: "SELECT id FROM d JOIN p USING (code) ORDER BY d.rowid", expected: "1; 2", conflicts: []string{`d {"rowid":1} foreign_key`, `p {"id":1} constraint`},
+	},
 	"swap of unique values": {
 		setup: family, mistake: "UPDATE p SET code = id; UPDATE p SET code = iif(id = 1, 'b', 'a')",
 		query: "SELECT code, c.id FROM p JOIN c ON p = p.id", expected: "'a' 10; 'b' 20",

@@ -28,7 +28,7 @@ const maxRevertedColumns = 999
 //
 //	operation    what the reverted commits did: insert, update or delete
 //	mask         the columns that they changed
-//	k0, k1, ...  the key
+//	k0, k1, ...  the key; a deletion and an insertion may share a hidden rowid
 //	p0, p1, ...  the declared primary key of an inserted or deleted row whose key is a hidden rowid
 //	later_txid   the first later commit that wrote the row
 //	reason       the adminapi.ConflictReason, or NULL for a row that is reverted
@@ -110,6 +110,19 @@ func (t *stage) buildHasPrimaryKey() string {
 	}) + ")"
 }
 
+// buildSamePrimaryKey returns the condition that the staged rows with two aliases have one declared primary key.
+func (t *stage) buildSamePrimaryKey(a, b string) string {
+	return joinEach(t.primaryKey, " AND ", func(index int, _ keyColumn) string { return fmt.Sprintf("%s.p%d = %s.p%[2]d", a, index, b) })
+}
+
+// buildIsReplaced returns the condition that the commits have both deleted and inserted the declared primary key of the staged row alias.
+func (t *stage) buildIsReplaced(alias string) string {
+	if t.primaryKey == nil {
+		return "0"
+	}
+	return "EXISTS (SELECT 1 FROM " + t.keys + " pair WHERE pair.id != " + alias + ".id AND " + t.buildSamePrimaryKey("pair", alias) + ")"
+}
+
 // addChange stages a row, whose images have a value for each of t.columns. One is nil if the row is absent.
 func (t *stage) addChange(key, before, after []engine.Value) {
 	operation, mask, image := rowdiff.Update, int64(0), after
@@ -118,6 +131,10 @@ func (t *stage) addChange(key, before, after []engine.Value) {
 		operation, mask = rowdiff.Insert, allColumns
 	case after == nil:
 		operation, mask, image = rowdiff.Delete, allColumns, before
+	case t.isPrimaryKeyChanged(before, after):
+		t.addChange(key, before, nil)
+		t.addChange(key, nil, after)
+		return
 	default:
 		for index := range before {
 			if !rowdiff.AreValuesEqual(before[index], after[index]) {
@@ -142,6 +159,19 @@ func (t *stage) addChange(key, before, after []engine.Value) {
 	copy(t.row[len(t.columns):], after)
 	t.imageRows.addRow(t.row)
 	t.rowCount++
+}
+
+// isPrimaryKeyChanged reports whether two images with one hidden rowid are different rows, as after a DELETE and an
+// INSERT that reuses the rowid. A row with NULL in its primary key has no identity but the rowid.
+func (t *stage) isPrimaryKeyChanged(before, after []engine.Value) (isChanged bool) {
+	for _, column := range t.primaryKey {
+		index := t.findColumn(column.name)
+		if before[index].Type == engine.Null {
+			return false
+		}
+		isChanged = isChanged || !rowdiff.AreValuesEqual(before[index], after[index])
+	}
+	return isChanged
 }
 
 // finishStage follows the last addChange.
