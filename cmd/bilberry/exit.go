@@ -27,7 +27,7 @@ const exitCodeHelp = `Exit codes:
     5  a stored object is missing or corrupt
     6  temporarily unavailable; the command may be repeated
     7  the token is missing, invalid or insufficient
-    8  the tenant or file already exists, or the state conflicts
+    8  the tenant or file already exists, the state conflicts, or a quota is exceeded
     9  a write may or may not have taken effect
   130  interrupted`
 
@@ -38,7 +38,7 @@ var exitCodes = map[failure.Code]int{
 	failure.ObjectMissing: 5, failure.ObjectCorrupt: 5,
 	failure.Unavailable: 6, failure.RateLimited: 6, failure.BacklogFull: 6,
 	failure.Unauthorized: 7, failure.Forbidden: 7,
-	failure.TenantExists: 8, failure.Conflict: 8, failure.SourceFenced: 8, failure.SourceDiverged: 8,
+	failure.TenantExists: 8, failure.Conflict: 8, failure.SourceFenced: 8, failure.SourceDiverged: 8, failure.QuotaExceeded: 8,
 	failure.OutcomeUnknown: 9,
 }
 

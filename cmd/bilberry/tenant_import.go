@@ -39,10 +39,17 @@ commit to a read-only tenant until "tenant cutover" makes that writable. After a
 	isDryRun := command.Flags().Bool("dry-run", false, "upload and check the input, but create nothing")
 	allowed := command.Flags().StringSlice("allow", nil,
 		"accept a `SIGN` of lost data: empty, unterminated, invalid_utf8, new_rowids or missing_wal")
-	follow := addFollowFlags(command)
+	follow, getSettings := addFollowFlags(command), addSettingFlags(command, true)
 	return bindClusterAction(command, func(ctx context.Context, cluster *client.Client, arguments []string) (commandOutput, error) {
 		name, path := arguments[0], arguments[1]
+		settings, err := getSettings()
+		if err != nil {
+			return commandOutput{}, err
+		}
 		if follow.isSet || follow.spoolDirectory != "" {
+			if settings != (adminapi.TenantSettings{}) {
+				return commandOutput{}, newUsageError("--follow takes no settings; use `tenant set` once the copy has ended")
+			}
 			return follow.followFile(ctx, command, name, path)
 		}
 		allowList := strings.Join(*allowed, ",")
@@ -61,7 +68,7 @@ commit to a read-only tenant until "tenant cutover" makes that writable. After a
 		if err != nil {
 			return commandOutput{}, err
 		}
-		upload.Allow = allowList
+		upload.Allow, upload.Settings = allowList, settings
 		if *isDryRun {
 			report, err := cluster.CheckImport(ctx, name, upload)
 			return newOutput(report, "Would import %s (%s).\n%s", name, formatImportSize(report),

@@ -57,7 +57,7 @@ func formatStatus(status adminapi.TenantStatus) string {
 		{"Retention", cmp.Or(status.Settings.Retention, "unknown, so nothing expires")},
 		{"Quotes", "double-quoted strings are " + formatDoubleQuotedStrings(status.Settings)},
 	}
-	rows = slices.Concat(rows, listForkRows(status.ForkStatus), listSourceRows(status.SourceStatus))
+	rows = slices.Concat(rows, listLimitRows(status.Settings), listForkRows(status.ForkStatus), listSourceRows(status.SourceStatus))
 	for _, restorable := range status.Restorable {
 		rows = append(rows, []string{"Restorable", formatRange(restorable)})
 	}

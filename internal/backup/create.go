@@ -29,7 +29,7 @@ type CreateRequest struct {
 	Reason   string
 	// Parent is nil except for a fork, which may be served only after Tenant.Pin or CommitPin of that point.
 	Parent *manifest.Parent
-	// SourceRetention is the stored retention of the tenant that Parent names.
+	// SourceRetention is the inheritable retention of the tenant that Parent names.
 	SourceRetention manifest.Retention
 	PendingName     *manifest.PendingName
 	// Origin, Lifetime, IsShared and Ancestors are stored with a fork. A zero Lifetime has no end.
@@ -39,6 +39,9 @@ type CreateRequest struct {
 	Ancestors []chain.TenantID
 	// RefusesDoubleQuotedStrings needs format 5.
 	RefusesDoubleQuotedStrings bool
+	// Retention, if not zero, replaces the node's setting. A fork has none.
+	Retention time.Duration
+	Limits manifest.Limits
 	// InlinesSnapshot puts a database of one page into the manifest, which saves a round trip. It needs format 5.
 	InlinesSnapshot bool
 	// Source makes the tenant follow a file. It needs format 5.
@@ -76,7 +79,8 @@ func (s *Service) commitFirstManifest(
 	m := &manifest.Manifest{
 		Tenant: request.Tenant, Name: request.Name, PageSize: request.PageSize, PendingName: request.PendingName,
 		CreatedAt: cmp.Or(request.Owner.ClosedTime, first.CreatedAt), Owner: request.Owner, Compacted: first.Base,
-		Retention: manifest.Retention{Period: s.options.Retention}, Source: request.Source,
+		Retention: manifest.Retention{Period: cmp.Or(request.Retention, s.options.Retention), IsExplicit: request.Retention != 0},
+		Source: request.Source, Limits: request.Limits,
 	}
 	m.SetDoubleQuotedStrings(!request.RefusesDoubleQuotedStrings, first.Base.Txid)
 	if parent := request.Parent; parent != nil {

@@ -28,9 +28,29 @@ func (t *Tenant) Pin(ctx context.Context, pin manifest.Pin) error {
 
 // CommitPin is Pin, but may return before the manifest's witness has the pin. A later call of Pin waits for that.
 func (t *Tenant) CommitPin(ctx context.Context, pin manifest.Pin) error {
+	return waitForCommit(ctx, func(ctx context.Context, onCommit func()) error { return t.addPin(ctx, pin, onCommit) })
+}
+
+// ReserveForkSlot counts fork against the tenant's quota in memory. The next pin, or CommitForkSlot, stores that.
+func (t *Tenant) ReserveForkSlot(ctx context.Context, fork chain.TenantID) error {
+	return t.pins.ReserveSlot(ctx, fork)
+}
+
+// CommitForkSlot follows ReserveForkSlot for a fork that has no pin in this tenant.
+func (t *Tenant) CommitForkSlot(ctx context.Context, fork chain.TenantID) error {
+	return waitForCommit(ctx, func(ctx context.Context, onCommit func()) error {
+		return t.runExplicit(ctx, nil, func(ctx context.Context) error { return t.pins.StoreSlot(ctx, fork, onCommit) })
+	})
+}
+
+// AddForkSlots counts existing forks against the tenant's quota, within an Update of next.
+func (t *Tenant) AddForkSlots(next *manifest.Manifest, forks []chain.TenantID) { t.pins.AddSlots(next, forks) }
+
+// waitForCommit returns once write has ended or called onCommit.
+func waitForCommit(ctx context.Context, write func(ctx context.Context, onCommit func()) error) error {
 	committed, result := contextutil.NewSignal(), make(chan error, 1)
 	// The write outlasts this call. The end of the tenant's tasks cancels it.
-	go func() { result <- t.addPin(context.WithoutCancel(ctx), pin, committed.Notify) }()
+	go func() { result <- write(context.WithoutCancel(ctx), committed.Notify) }()
 	select {
 	case <-committed:
 		return nil

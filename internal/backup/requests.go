@@ -136,10 +136,7 @@ func (t *Tenant) SetRetention(ctx context.Context, period time.Duration) error {
 		return failure.Errorf(failure.InvalidRequest, "retention is %s, expected more than zero", period)
 	}
 	return t.Update(ctx, func(m *manifest.Manifest) error {
-		m.Retention = manifest.Retention{Period: period, IsExplicit: true}
-		if m.ExpiresAt != 0 && m.Origin != nil {
-			m.Origin.PermanentRetention = m.Retention
-		}
+		m.SetRetention(period)
 		return commit.CheckNotExpired(m)
 	})
 }

@@ -36,6 +36,7 @@ type Registry struct {
 	NodeRetention time.Duration
 	Notifier      SourceNotifier
 
+	quota forkQuota
 	// requested maps the *manifest.Pin of each running call of AddPin to its onCommit.
 	requested sync.Map
 	// lastCheck is the chain.Time at which the last completed ReleasePins began.
@@ -64,6 +65,7 @@ func (r *Registry) AddPin(ctx context.Context, pin manifest.Pin, onCommit func()
 			return newExpiredError(m, pin.Txid)
 		}
 		r.addRequestedPins(m)
+		r.quota.storeSlots(m)
 		return nil
 	}, r.reportCommittedPins)
 	if errors.Is(err, errPinned) {

@@ -17,9 +17,21 @@ const (
 	minSharedForkPeriod = 24 * time.Hour
 )
 
-// ChooseForFork returns the retention of a new fork on a node with setting. It is at least that of its source.
+// ChooseForFork returns the retention of a new fork on a node with setting. It is that of its source
+// if an operator chose that, and otherwise at least as long.
 func ChooseForFork(source manifest.Retention, setting time.Duration) manifest.Retention {
+	if source.IsExplicit {
+		return source
+	}
 	return manifest.Retention{Period: max(setting, cmp.Or(source.Period, DefaultPeriod))}
+}
+
+// GetInheritable returns what the forks of source inherit. That is not the short retention of a shared fork.
+func GetInheritable(source *manifest.Manifest) manifest.Retention {
+	if source.ExpiresAt == 0 {
+		return source.Retention
+	}
+	return cmp.Or(source.GetPermanentRetention(), manifest.Retention{Period: source.Retention.Period})
 }
 
 // LimitForSharedFork shortens the retention of a shared fork, which pins its source until its backup expires.

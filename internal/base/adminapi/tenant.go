@@ -19,8 +19,7 @@ const (
 type CreateRequest struct {
 	PageSize   int `json:"page_size,omitempty"`
 	AutoVacuum int `json:"auto_vacuum,omitempty"`
-	// DoubleQuotedStrings is that of TenantSettings. Nil selects the default.
-	DoubleQuotedStrings *bool `json:"double_quoted_strings,omitempty"`
+	TenantSettings
 }
 
 // TenantStatus is the state of a tenant and of its backup.
@@ -53,14 +52,6 @@ type TenantStatus struct {
 	Settings             TenantSettings `json:"settings,omitzero"`
 	ForkStatus
 	SourceStatus
-}
-
-// TenantSettings are the settings that are stored with a tenant.
-type TenantSettings struct {
-	// Retention is a duration in Go syntax. In a status it is empty while it is unknown, and then nothing expires.
-	Retention string `json:"retention,omitempty"`
-	// DoubleQuotedStrings makes SQLite take an unknown name in double quotes for a string.
-	DoubleQuotedStrings *bool `json:"double_quoted_strings,omitempty"`
 }
 
 // TenantList is one page of tenants, ordered by name + "/".

@@ -29,6 +29,8 @@ const (
 	TooLarge       Code = "too_large"
 	RateLimited    Code = "rate_limited"
 	BacklogFull    Code = "backlog_full"
+	// QuotaExceeded means that a limit of the tenant has refused the request, which had no effect.
+	QuotaExceeded Code = "quota_exceeded"
 	// TimestampUncertain means that a clock fault leaves several txids that a timestamp may select.
 	TimestampUncertain Code = "timestamp_uncertain"
 	// NotCaptured means that a timestamp is in a period in which the agent of a followed tenant missed commits.

@@ -141,9 +141,18 @@ func (f *Feed) describeCutover(result adminapi.CutoverResult) adminapi.CutoverRe
 	return result
 }
 
+// checkLimits refuses to fence a file whose application could not write to the tenant instead. No limit refuses a captured commit.
+func (f *Feed) checkLimits() error {
+	m := f.tenant.GetManifest()
+	return errors.Join(m.CheckWritesAllowed(), m.Limits.CheckGrowth(m.Name, 0, int64(f.tenant.GetHead().PageCount)*int64(m.PageSize), false))
+}
+
 // prepareCutover runs the checks of both sides while the application writes, and then records the attempt id.
 func (f *Feed) prepareCutover(ctx context.Context, id string, isDryRun bool) (result adminapi.CutoverResult, err error) {
 	var schemaCookie uint32
+	if err := f.checkLimits(); err != nil {
+		return result, err
+	}
 	err = f.tenant.ReadPages(ctx, func(pages chain.PageSource) (err error) {
 		if schemaCookie, err = readSchemaCookie(ctx, pages); err == nil {
 			result.Report, err = f.tenant.CheckImport(ctx, pages)

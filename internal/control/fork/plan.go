@@ -41,6 +41,8 @@ type Request struct {
 	Lifetime time.Duration
 	// SharesLimits makes the fork use the source's share of a node's resources.
 	SharesLimits bool
+	// MayHaveQuota is set once every node reads format 5.
+	MayHaveQuota bool
 }
 
 // Plan is the part of a creation that is particular to a fork.
@@ -49,6 +51,8 @@ type Plan struct {
 	service *Service
 	request Request
 	origin  *manifest.Origin
+	// quotaHolder is zero if no quota counts the fork.
+	quotaHolder manifest.Share
 }
 
 // PlanFork resolves the point of request. defaultRetention is this node's setting.
@@ -64,8 +68,9 @@ func (s *Service) newPlan(request Request, base Base, defaultRetention time.Dura
 	plan := &Plan{Base: base, service: s, request: request, origin: &manifest.Origin{
 		Tenant: base.Parent.Tenant, TenantName: base.Parent.TenantName, Txid: base.Parent.Txid, Creator: request.Creator,
 	}}
+	plan.quotaHolder = chooseQuotaHolder(request, base.Manifest)
 	if request.Lifetime > 0 {
-		plan.origin.PermanentRetention = retention.ChooseForFork(base.Manifest.Retention, defaultRetention)
+		plan.origin.PermanentRetention = retention.ChooseForFork(retention.GetInheritable(base.Manifest), defaultRetention)
 	}
 	if plan.isShared() && base.PinCount >= maxPinCount {
 		return nil, failure.Errorf(failure.Conflict,
@@ -108,8 +113,11 @@ func (p *Plan) IsFarFromExpiry(now chain.Time) bool {
 // After a call with skipsWitness, the fork needs Service.ConfirmPin.
 func (p *Plan) PinBase(ctx context.Context, fork chain.TenantID, skipsWitness bool) error {
 	entry := catalog.ForkEntry{Source: p.request.Source.ID, Fork: fork, Name: p.request.Name, TokenID: p.origin.Creator.TokenID}
-	pin := pinRequest{Fork: fork, IsShared: p.isShared(), SkipsWitness: skipsWitness}
+	pin := pinRequest{Fork: fork, IsShared: p.isShared(), SkipsWitness: skipsWitness, HasSlot: p.quotaHolder.Tenant == entry.Source}
 	var writes errgroup.Group
+	if !pin.HasSlot {
+		writes.Go(func() error { return p.requestSlot(ctx, slotRequest{Fork: fork, IsCommit: true}) })
+	}
 	writes.Go(func() error { return entry.Write(ctx, p.service.Owners.Store) })
 	return cmp.Or(p.service.requestPin(ctx, pin, p.Base.Parent, p.request.Source.Owner), writes.Wait())
 }
@@ -117,12 +125,13 @@ func (p *Plan) PinBase(ctx context.Context, fork chain.TenantID, skipsWitness bo
 // DescribeFork sets the fields of request that follow from the source.
 func (p *Plan) DescribeFork(request *backup.CreateRequest) {
 	source, parent := p.Base.Manifest, p.Base.Parent
-	request.Reason, request.Parent, request.SourceRetention = manifest.ReasonFork, &parent, source.Retention
+	request.Reason, request.Parent, request.SourceRetention = manifest.ReasonFork, &parent, retention.GetInheritable(source)
 	request.PageSize, request.Owner.Start, request.Lifetime = source.PageSize, p.Base.Position, p.request.Lifetime
 	if request.IsShared = p.isShared(); request.IsShared {
 		request.Ancestors = p.listAncestors()
 	}
 	request.Origin, request.RefusesDoubleQuotedStrings = p.origin, !source.AllowsDoubleQuotedStrings()
+	request.Limits = p.inheritLimits()
 }
 
 // NewReader returns a reader of the fork that request creates, which needs no object of that fork.

@@ -38,6 +38,7 @@ type Tenant interface {
 const (
 	resolveMethod       peer.Method[resolveRequest, Base]     = "resolve"
 	pinMethod           peer.Method[pinRequest, struct{}]     = "pin"
+	slotMethod peer.Method[slotRequest, struct{}] = "fork-slot"
 	reportObjectsMethod peer.Method[damageReport, struct{}]   = "report-damaged-objects"
 	compactTailMethod   peer.Method[chain.TenantID, struct{}] = "compact-tail"
 	checkPinsMethod     peer.Method[chain.TenantID, struct{}] = "check-pins"
@@ -51,6 +52,7 @@ type Loader func(ctx context.Context, id chain.TenantID) (Tenant, error)
 func HandlePeers(server *peer.Server, load Loader) {
 	resolveMethod.Handle(server, load.resolveBase)
 	pinMethod.Handle(server, load.pinPoint)
+	slotMethod.Handle(server, load.reserveSlot)
 	reportObjectsMethod.Handle(server, load.handleDamageReport)
 	compactTailMethod.Handle(server, load.compactTail)
 	checkPinsMethod.Handle(server, load.checkPins)

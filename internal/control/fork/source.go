@@ -65,7 +65,7 @@ func (load Loader) resolveBase(ctx context.Context, request resolveRequest) (res
 	response.Tail = tenant.GetTail()
 	current := *tenant.GetBackup().Manifest()
 	mark, isMarked := current.FindMarkAt(response.Position.Txid)
-	if response.PinCount, current.Pins = len(current.Pins), nil; isMarked {
+	if response.PinCount, current.Pins, current.ForkSlots = len(current.Pins), nil, nil; isMarked {
 		current.Pins = []manifest.Pin{mark}
 	}
 	response.Manifest, response.Share = &current, tenant.GetResourceOwner()
@@ -78,6 +78,8 @@ type pinRequest struct {
 	IsShared     bool
 	// SkipsWitness lets the answer precede the witness of the pin.
 	SkipsWitness bool `json:",omitempty"`
+	// HasSlot is set if the tenant's quota counts the fork. The tenant may have changed its owner since the reservation.
+	HasSlot bool `json:",omitempty"`
 }
 
 // pinParent pins the point of the first generation of fork in its source. owner is Reference.Owner.
@@ -94,6 +96,9 @@ func (s *Service) requestPin(ctx context.Context, request pinRequest, parent man
 
 func (load Loader) pinPoint(ctx context.Context, request pinRequest) (struct{}, error) {
 	tenant, err := load(ctx, request.Tenant)
+	if err == nil && request.HasSlot {
+		err = tenant.GetBackup().ReserveForkSlot(ctx, request.Fork)
+	}
 	if err != nil {
 		return struct{}{}, err
 	}
@@ -179,7 +184,7 @@ func ClassifyPin(err error, forkName string) (lifecycle.Event, error) {
 	switch failure.CodeOf(err) {
 	case "":
 		return action.ClassifyError(nil)
-	case failure.PointExpired:
+	case failure.PointExpired, failure.QuotaExceeded:
 		return lifecycle.Event{Kind: lifecycle.SourceLost}, err
 	default:
 		return action.ClassifyError(failure.Errorf(failure.OutcomeUnknown, "fork %q is completed once its source is pinned: %w",

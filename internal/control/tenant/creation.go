@@ -46,7 +46,7 @@ func (r nameRequest) mayReplace(current *manifest.Manifest) bool {
 // Create makes an empty tenant on this node.
 // By default it refuses double-quoted strings, unless a node of an earlier release could become its owner.
 func (m *Manager) Create(ctx context.Context, name string, options adminapi.CreateRequest) (*Tenant, error) {
-	if err := m.host.checkQuoteSetting(options.DoubleQuotedStrings); err != nil {
+	if err := m.host.checkSettings(options.TenantSettings); err != nil {
 		return nil, err
 	}
 	file := m.host.newTemporaryFile(creationShare, resource.Elevated)
@@ -54,16 +54,21 @@ func (m *Manager) Create(ctx context.Context, name string, options adminapi.Crea
 	if err := engine.CreateFile(file.files, file.path, options.PageSize, options.AutoVacuum); err != nil {
 		return nil, m.host.markNewFileError(err)
 	}
-	isAllowed := cmp.Or(options.DoubleQuotedStrings, new(!m.host.isUpgraded()))
-	return createFromFile(ctx, file, name, manifest.ReasonCreate, options.PageSize, *isAllowed)
+	options.DoubleQuotedStrings = cmp.Or(options.DoubleQuotedStrings, new(!m.host.isUpgraded()))
+	return createFromFile(ctx, file, name, manifest.ReasonCreate, options.PageSize, options.TenantSettings)
 }
 
-func createFromFile(ctx context.Context, file *temporaryFile, name, reason string, pageSize int, doubleQuotedStrings bool) (*Tenant, error) {
+func createFromFile(ctx context.Context, file *temporaryFile, name, reason string, pageSize int, settings adminapi.TenantSettings) (*Tenant, error) {
 	shared := file.host
 	task := &creation{name: nameRequest{Name: name, MayReuse: true}, needsRecordedName: reason == manifest.ReasonImport}
 	task.install = func(ctx context.Context, local *localCopy, request *backup.CreateRequest) (err error) {
-		request.Reason, request.PageSize, request.RefusesDoubleQuotedStrings = reason, pageSize, !doubleQuotedStrings
+		request.Reason, request.PageSize = reason, pageSize
+		request.RefusesDoubleQuotedStrings = !*cmp.Or(settings.DoubleQuotedStrings, new(true))
+		if request.Retention, err = settings.ParseRetention(); err != nil {
+			return err
+		}
 		request.Owner.Start, err = local.Install(ctx, file.path, 0, shared.Clock.Now())
+		applyLimits(&request.Limits, settings, int64(request.Owner.Start.PageCount)*int64(pageSize))
 		request.InlinesSnapshot = task.answersEarly && request.Owner.Start.PageCount == 1
 		return err
 	}
@@ -108,6 +113,8 @@ type creation struct {
 	sourceOwner string
 	// install puts the database in the tenant's directory, and describes it in the request.
 	install func(context.Context, *localCopy, *backup.CreateRequest) error
+	// reserveSlot, if not nil, counts a fork against its quota. It follows the check of the name.
+	reserveSlot func(ctx context.Context, fork chain.TenantID) error
 	// pin, if not nil, pins a fork's point. It starts after the check of the name.
 	pin func(ctx context.Context, fork chain.TenantID, skipsWitness bool) error
 	// checkBase, which install may set, reads the indexes of a sparse fork's base beside the writes of its manifest.
@@ -171,6 +178,9 @@ func (c *creation) installFiles(ctx context.Context) error {
 	preparation, preparationCtx := errgroup.WithContext(ctx)
 	preparation.Go(func() (err error) {
 		c.isNameUnused, err = inspectNewName(preparationCtx, shared, c.name)
+		if err == nil && c.reserveSlot != nil {
+			err = c.reserveSlot(ctx, local.id)
+		}
 		if isPinning = err == nil && c.pin != nil; isPinning {
 			c.pinning.Go(func() error { return c.pin(ctx, local.id, c.answersEarly) })
 		}

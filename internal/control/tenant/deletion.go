@@ -15,6 +15,13 @@ import (
 func (t *Tenant) Delete(ctx context.Context) error {
 	defer t.excludeRebalancing(ctx)()
 	defer t.excludeRestores(ctx)()
+	if !t.settingsLock.LockUnlessCancelled(ctx) {
+		return ctx.Err()
+	}
+	defer t.settingsLock.Unlock()
+	if err := t.checkDeletable(); err != nil {
+		return err
+	}
 	return t.runDeletion(ctx)
 }
 

@@ -44,14 +44,6 @@ func (t *Tenant) startFeed() {
 	}
 }
 
-// checkWritable refuses a tenant that follows a file.
-func (t *Tenant) checkWritable() error {
-	if m := t.getBackup().Manifest(); m.IsFollowing() {
-		return follow.NewReadOnlyError(m)
-	}
-	return nil
-}
-
 func newFollowedName(name string, isAdmin bool) nameRequest {
 	return nameRequest{Name: name, MayReuse: isAdmin, MayReuseFollowed: true}
 }

@@ -22,6 +22,7 @@ func (m *Manager) Fork(ctx context.Context, request fork.Request) (*Tenant, chai
 		}
 		defer creations.Release(1)
 	}
+	request.MayHaveQuota = shared.isUpgraded()
 	plan, err := shared.forks.PlanFork(ctx, request, shared.Config.Retention)
 	if err != nil {
 		return nil, chain.Position{}, err
@@ -29,7 +30,7 @@ func (m *Manager) Fork(ctx context.Context, request fork.Request) (*Tenant, chai
 	task := &forkTask{host: shared, request: request, plan: plan}
 	task.creation = creation{
 		name:    nameRequest{Name: request.Name, MayReuse: request.MayReuseName, Creator: request.Creator},
-		install: task.installBase, pin: plan.PinBase, sourceOwner: request.Source.Owner,
+		install: task.installBase, reserveSlot: plan.ReserveSlot, pin: plan.PinBase, sourceOwner: request.Source.Owner,
 		needsRecordedName: !plan.IsFarFromExpiry(shared.Clock.Now()),
 	}
 	created, err := task.creation.createTenant(ctx, shared)

@@ -29,6 +29,9 @@ func (m *Manager) Import(
 	if shared.isDraining() {
 		return nil, report, action.NewDrainingError(failure.NotOwner, shared.Config.NodeID)
 	}
+	if err := shared.checkSettings(options.Settings); err != nil {
+		return nil, report, err
+	}
 	if err := checkNameIsFree(ctx, shared, nameRequest{Name: name, MayReuse: true}); err != nil {
 		return nil, report, err
 	}
@@ -39,10 +42,15 @@ func (m *Manager) Import(
 		return nil, report, err
 	}
 	report, err = prepareUpload(ctx, shared, upload, options)
+	if err == nil {
+		var limits manifest.Limits
+		applyLimits(&limits, options.Settings, 0)
+		err = limits.CheckGrowth(name, 0, report.SizeBytes, false)
+	}
 	if err != nil || options.DryRun {
 		return nil, report, err
 	}
-	tenant, err := createFromFile(ctx, upload, name, manifest.ReasonImport, report.PageSize, true)
+	tenant, err := createFromFile(ctx, upload, name, manifest.ReasonImport, report.PageSize, options.Settings)
 	if failure.CodeOf(err) == failure.NotOwner {
 		// The body is consumed, so only the client can send it to another node.
 		err = failure.Errorf(failure.Unavailable, "%w", err)

@@ -82,6 +82,9 @@ func (t *Tenant) restoreFrom(
 	if err := t.checkLifetime(ctx); err != nil {
 		return outcome, err
 	}
+	if err := t.checkRestoredSize(target.position); err != nil {
+		return outcome, err
+	}
 	if parameters.IsDryRun {
 		outcome = t.describeRestore(target.newRecord(t.log.DurableTxid(), key))
 		outcome.DryRun = true
@@ -91,6 +94,10 @@ func (t *Tenant) restoreFrom(
 		return outcome, failure.Errorf(failure.Conflict, "tenant %q: %w", t.name, action.RefusalError(lifecycle.TaskRunning))
 	}
 	defer t.restores.endTask()
+	// A change of the limits waits for this task, but not for the resolution of its point.
+	if err := cmp.Or(t.checkWritable(), t.checkRestoredSize(target.position)); err != nil {
+		return outcome, err
+	}
 	if isUndeletion {
 		defer t.startNameMarkerUpdate()
 	}

@@ -2,33 +2,60 @@ package tenant
 
 import (
 	"context"
-	"time"
 
 	"bilberry.dev/bilberry/internal/backup/commit"
 	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/format/manifest"
 )
 
-// UpdateSettings stores retention unless it is zero, whatever the settings of the tenant's owners,
-// and doubleQuotedStrings unless it is nil.
-func (t *Tenant) UpdateSettings(ctx context.Context, retention time.Duration, doubleQuotedStrings *bool) error {
-	if err := t.host.checkQuoteSetting(doubleQuotedStrings); err != nil {
+// UpdateSettings stores the settings that are set, in one change. No node's setting replaces such a retention.
+func (t *Tenant) UpdateSettings(ctx context.Context, settings adminapi.TenantSettings) error {
+	period, err := settings.ParseRetention()
+	if err != nil {
+		return err
+	}
+	if err := t.host.checkSettings(settings); err != nil {
 		return err
 	}
 	if err := t.confirmServing(ctx); err != nil {
 		return err
 	}
-	var err error
-	if doubleQuotedStrings != nil {
-		err = t.getBackup().Update(ctx, func(next *manifest.Manifest) error {
-			next.SetDoubleQuotedStrings(*doubleQuotedStrings, t.log.Head().Txid)
-			return commit.CheckNotExpired(next)
-		})
+	var forks []chain.TenantID
+	if count := settings.MaxForkCount; count != nil && *count != adminapi.DefaultForkCount {
+		if forks, err = t.listLiveForks(ctx); err != nil {
+			return failure.Errorf(failure.Unavailable, "the settings are unchanged: %s", err.Error())
+		}
 	}
-	if err == nil && retention != 0 {
-		err = t.getBackup().SetRetention(ctx, retention)
+	limitsWrites := settings.BlockWrites != nil || settings.MaxSizeBytes != nil
+	if limitsWrites {
+		defer t.excludeRestores(ctx)()
+	}
+	if !t.settingsLock.LockUnlessCancelled(ctx) {
+		return ctx.Err()
+	}
+	defer t.settingsLock.Unlock()
+	if isProtected := settings.DeleteProtection; isProtected != nil && *isProtected {
+		if err := checkProtectable(t.getBackup().Manifest()); err != nil {
+			return err
+		}
+	}
+	err = t.getBackup().Update(ctx, func(next *manifest.Manifest) error {
+		if settings.DoubleQuotedStrings != nil {
+			next.SetDoubleQuotedStrings(*settings.DoubleQuotedStrings, t.log.Head().Txid)
+		}
+		if period != 0 {
+			next.SetRetention(period)
+		}
+		if applyLimits(&next.Limits, settings, t.getSizeBytes()); len(forks) > 0 {
+			t.getBackup().AddForkSlots(next, forks)
+		}
+		return commit.CheckNotExpired(next)
+	})
+	if err == nil && limitsWrites {
+		err = t.waitForAdmittedCommit(ctx)
 	}
 	return t.confirmChange(ctx, err)
 }
@@ -36,16 +63,26 @@ func (t *Tenant) UpdateSettings(ctx context.Context, retention time.Duration, do
 // isUpgraded reports whether every node has the SQL dialect of format 5.
 func (h *host) isUpgraded() bool { return h.Backups.AllowsFormat(formatgate.RecordFormat) }
 
-// checkQuoteSetting refuses a value that a node of an earlier release would ignore.
-func (h *host) checkQuoteSetting(doubleQuotedStrings *bool) error {
-	if doubleQuotedStrings == nil || *doubleQuotedStrings || h.isUpgraded() {
-		return nil
+// checkSettings refuses a value that a node of an earlier release would ignore.
+func (h *host) checkSettings(settings adminapi.TenantSettings) error {
+	var limits manifest.Limits
+	switch applyLimits(&limits, settings, 0); {
+	case h.isUpgraded():
+	case settings.DoubleQuotedStrings != nil && !*settings.DoubleQuotedStrings:
+		return failure.Errorf(failure.Conflict, "double_quoted_strings can be false only once every node is upgraded")
+	case limits != manifest.Limits{}:
+		return failure.Errorf(failure.Conflict,
+			"max_size_bytes, max_fork_count, block_writes and delete_protection can be set only once every node is upgraded")
 	}
-	return failure.Errorf(failure.Conflict, "double_quoted_strings can be false only once every node is upgraded")
+	return nil
 }
 
-func (t *Tenant) getSettings() (settings adminapi.TenantSettings) {
-	settings.DoubleQuotedStrings = new(t.getBackup().Manifest().AllowsDoubleQuotedStrings())
+func (t *Tenant) getSettings() adminapi.TenantSettings {
+	m := t.getBackup().Manifest()
+	settings := adminapi.TenantSettings{
+		DoubleQuotedStrings: new(m.AllowsDoubleQuotedStrings()), MaxSizeBytes: new(m.Limits.MaxSizeBytes), MaxForkCount: m.Limits.MaxForkCount,
+		BlockWrites: new(m.Limits.BlocksWrites), DeleteProtection: new(m.Limits.IsDeleteProtected),
+	}
 	if period := t.getBackup().GetRetention(); period > 0 {
 		settings.Retention = period.String()
 	}

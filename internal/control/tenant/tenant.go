@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/backup"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
@@ -42,6 +43,8 @@ type Tenant struct {
 
 	restores, rebalancing taskExclusion
 	restoreRecords        restoreRecords
+	// settingsLock orders deletions and changes of settings. commitLock is held from the check of a commit's limits to its end.
+	settingsLock, commitLock contextutil.Mutex
 
 	// hasHeldName is set once the name is known to have referred to the tenant, which that of a refused creation never did.
 	hasHeldName atomic.Bool

@@ -1,6 +1,8 @@
 package admin
 
 import (
+	"slices"
+	"cmp"
 	"context"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
@@ -19,6 +21,9 @@ func (h *Handler) serveCreate(c *gateway.Call) error {
 	if c.Query.Has("dry_run") && !c.IsImport() {
 		return failure.Errorf(failure.InvalidRequest, "dry_run applies to an import, which has the Content-Type %s or %s",
 			adminapi.SQLiteMediaType, adminapi.DumpMediaType)
+	}
+	if index := slices.IndexFunc(adminapi.SettingNames, c.Query.Has); index >= 0 && !c.IsImport() {
+		return failure.Errorf(failure.InvalidRequest, "%s is a query parameter of an import; give it in the JSON body", adminapi.SettingNames[index])
 	}
 	if c.FromPeer {
 		return h.createLocally(c)
@@ -55,7 +60,7 @@ func (h *Handler) createTenant(c *gateway.Call) error {
 	if err := c.DecodeBody(&options); err != nil {
 		return err
 	}
-	if err := engine.ValidateFileOptions(options.PageSize, options.AutoVacuum); err != nil {
+	if err := cmp.Or(engine.ValidateFileOptions(options.PageSize, options.AutoVacuum), options.Validate()); err != nil {
 		return err
 	}
 	return h.operations.Run(c, func(ctx context.Context) (any, error) {

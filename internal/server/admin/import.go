@@ -17,8 +17,12 @@ func (h *Handler) importTenant(c *gateway.Call) error {
 	if err != nil {
 		return err
 	}
+	settings, err := parseSettingParameters(c)
+	if err != nil {
+		return err
+	}
 	input, inputEnded := h.gateway.OpenImport(c)
-	options := adminapi.ImportOptions{Format: c.GetImportFormat(), DryRun: isDryRun, Overrides: overrides}
+	options := adminapi.ImportOptions{Format: c.GetImportFormat(), DryRun: isDryRun, Overrides: overrides, Settings: settings}
 	work := func(ctx context.Context) (any, error) {
 		if isDryRun {
 			_, report, err := h.backend.Import(ctx, c.TenantName, input, options)
@@ -33,7 +37,7 @@ func (h *Handler) runImport(
 	ctx context.Context, c *gateway.Call, input io.Reader, options adminapi.ImportOptions,
 ) (result adminapi.ImportResult, err error) {
 	var tenant Tenant
-	details := gateway.AuditDetails{"format": options.Format}
+	details := gateway.AuditDetails{"format": options.Format, "settings": options.Settings}
 	err = h.gateway.AuditLog.RunAudited(c, details, func() (err error) {
 		if tenant, result.Report, err = h.backend.Import(ctx, c.TenantName, input, options); err == nil {
 			details["tenant_id"], details["changes"] = tenant.ID(), result.Report.Changes

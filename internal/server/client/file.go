@@ -23,6 +23,7 @@ type Upload struct {
 	Size int64
 	// Allow lists values of adminapi.ImportOverride, separated by commas.
 	Allow string
+	Settings adminapi.TenantSettings
 }
 
 // ImportTenant creates a tenant from a SQLite file of size bytes, or of unknown size if that is -1.
@@ -48,10 +49,15 @@ func (c *Client) sendUpload(ctx context.Context, path string, upload Upload, res
 	if err != nil {
 		return err
 	}
-	if query := request.URL.Query(); upload.Allow != "" {
-		query.Set("allow", upload.Allow)
-		request.URL.RawQuery = query.Encode()
-	}
+	query, settings := request.URL.Query(), upload.Settings
+	setNonEmpty(query, "allow", upload.Allow)
+	setNonEmpty(query, "retention", settings.Retention)
+	setOptional(query, "double_quoted_strings", settings.DoubleQuotedStrings)
+	setOptional(query, "max_size_bytes", settings.MaxSizeBytes)
+	setOptional(query, "max_fork_count", settings.MaxForkCount)
+	setOptional(query, "block_writes", settings.BlockWrites)
+	setOptional(query, "delete_protection", settings.DeleteProtection)
+	request.URL.RawQuery = query.Encode()
 	body := &errorRecordingReader{content: io.TeeReader(upload.Content, &progressWriter{ctx: ctx, phase: "upload", totalBytes: upload.Size})}
 	request.Body, request.ContentLength, request.GetBody = io.NopCloser(body), upload.Size, nil
 	request.Header.Set("Content-Type", adminapi.SQLiteMediaType)

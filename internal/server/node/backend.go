@@ -39,8 +39,8 @@ func (t apiTenant) UpdateTokens(ctx context.Context, update func(*manifest.Token
 	return t.node.advanceMarksAfterChange(ctx, t.Tenant.UpdateTokens(ctx, update))
 }
 
-func (t apiTenant) UpdateSettings(ctx context.Context, retention time.Duration, doubleQuotedStrings *bool) error {
-	return t.node.advanceMarksAfterChange(ctx, t.Tenant.UpdateSettings(ctx, retention, doubleQuotedStrings))
+func (t apiTenant) UpdateSettings(ctx context.Context, settings adminapi.TenantSettings) error {
+	return t.node.advanceMarksAfterChange(ctx, t.Tenant.UpdateSettings(ctx, settings))
 }
 
 func (t apiTenant) Delete(ctx context.Context) error {

@@ -100,7 +100,14 @@ func (f *mainFile) CommitPhaseTwo() error {
 	if isChanged, err := f.isChanged(); err != nil || !isChanged {
 		return f.files.recordError(err)
 	}
-	release, err := f.admitCommit()
+	if admit := f.database.options.AdmitCommit; admit != nil {
+		release, err := admit(int64(f.view.Position().PageCount)*int64(f.pageSize), f.getByteCount(), f.isDeleting)
+		if err != nil {
+			return f.files.recordError(err)
+		}
+		defer release()
+	}
+	release, err := f.admitLargeCommit()
 	if err != nil {
 		return f.files.recordError(err)
 	}
@@ -125,7 +132,7 @@ func (f *mainFile) CommitPhaseTwo() error {
 	return nil
 }
 
-func (f *mainFile) admitCommit() (release func(), err error) {
+func (f *mainFile) admitLargeCommit() (release func(), err error) {
 	admit, sizeBytes := f.database.options.AdmitLargeCommit, min(len(f.writtenPages), int(f.pageCount))*f.pageSize
 	if admit == nil || f.isDeleting || sizeBytes <= maxShortCommitBytes {
 		return func() {}, nil

@@ -76,6 +76,9 @@ type Options struct {
 	CheckClock func(context.Context) error
 	// AdmitLargeCommit, if not nil, may roll back a large transaction that has done more than delete. release follows its commit.
 	AdmitLargeCommit func(sizeBytes int64) (release func(), err error)
+	// AdmitCommit, if not nil, may roll back any transaction. It gets the size of the database before and after it.
+	// release follows the commit.
+	AdmitCommit func(previousBytes, nextBytes int64, isDeletion bool) (release func(), err error)
 	Limits           Limits
 	// RefusesDoubleQuotedStrings, if not nil, is called before each statement.
 	RefusesDoubleQuotedStrings func() bool

@@ -89,7 +89,7 @@ func IsRefusal(err error) bool {
 // IsRetryable reports whether the code of err invites a client to repeat what failed.
 func IsRetryable(err error) bool {
 	statementError, ok := errors.AsType[*Error](err)
-	return ok && slices.Contains(transientCodes, statementError.Code) || IsRefusal(err)
+	return ok && slices.Contains(transientCodes, statementError.Code) || IsRefusal(err) && failure.CodeOf(err) != failure.QuotaExceeded
 }
 
 // NewPartialCommitError replaces err, which stopped a script or batch after earlier statements had committed.

@@ -43,14 +43,19 @@ func DescribeBounds(id chain.TenantID) string {
 	return fmt.Sprintf("the objects in %s and any %s", GetBoundPrefix(id), GetFallbackBoundKey(id))
 }
 
-// getSettingsBoundKey returns the key of the version that has replaced the revocations, retention or deletion of m.
+// getSettingsBoundKey returns the key of the version that has replaced the revocations, retention, limits or deletion of m.
 func getSettingsBoundKey(m *manifest.Manifest) string {
 	var explicitRetention int64
 	if m.Retention.IsExplicit {
 		explicitRetention = int64(m.Retention.Period)
 	}
 	tokens, _ := json.Marshal(m.Tokens) // It has only integers and strings.
-	digest := sha256.Sum256(fmt.Appendf(nil, "%d %d %d %s", m.DeletedAt, m.ExpiresAt, explicitRetention, tokens))
+	settings := fmt.Appendf(nil, "%d %d %d %s", m.DeletedAt, m.ExpiresAt, explicitRetention, tokens)
+	if m.Limits != (manifest.Limits{}) {
+		limits, _ := json.Marshal(m.Limits)
+		settings = append(settings, limits...)
+	}
+	digest := sha256.Sum256(settings)
 	return fmt.Sprintf("%s%x", GetBoundPrefix(m.Tenant), digest[:16])
 }
 

@@ -46,7 +46,7 @@ func (f *Tenant) Compact(ctx context.Context) error  { return f.Cluster.runJob(c
 
 func (f *Tenant) GetOwnership() *engine.Ownership { return &f.ownership }
 
-func (f *Tenant) UpdateSettings(context.Context, time.Duration, *bool) error { return nil }
+func (f *Tenant) UpdateSettings(context.Context, adminapi.TenantSettings) error { return nil }
 
 func (f *Tenant) GetTokens() manifest.Tokens {
 	defer f.Cluster.lock()()

@@ -1,0 +1,76 @@
+package fork
+
+import (
+	"context"
+
+	"bilberry.dev/bilberry/internal/backup/commit"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/ownercall"
+	"bilberry.dev/bilberry/internal/format/manifest"
+)
+
+// chooseQuotaHolder returns the tenant whose quota counts the fork of request, or the zero value.
+// An administrator's fork of a deleted tenant is a recovery, which no quota refuses.
+func chooseQuotaHolder(request Request, source *manifest.Manifest) manifest.Share {
+	isByToken := request.Creator != (manifest.Creator{})
+	if request.MayHaveQuota && (isByToken || source.Limits.MaxForkCount != nil && !source.IsDeleted()) {
+		return source.GetForkQuotaHolder()
+	}
+	return manifest.Share{}
+}
+
+// inheritLimits returns the limits of the fork: all of its source's but the protection against deletion.
+func (p *Plan) inheritLimits() manifest.Limits {
+	source := p.Base.Manifest
+	limits := source.Limits
+	limits.IsDeleteProtected, limits.ForkQuotaHolder = false, p.quotaHolder
+	if limits.MaxSizeBytes != 0 {
+		limits.InitialSizeBytes = int64(p.Base.Position.PageCount) * int64(source.PageSize)
+	}
+	return limits
+}
+
+// ReserveSlot counts fork against its quota, or fails with failure.QuotaExceeded. PinBase makes that durable.
+func (p *Plan) ReserveSlot(ctx context.Context, fork chain.TenantID) error {
+	err := p.requestSlot(ctx, slotRequest{Fork: fork})
+	if code, source := failure.CodeOf(err), p.request.Source; code == failure.PointExpired && p.quotaHolder.Tenant != source.ID {
+		// The holder's backup has expired, so the source counts its own forks.
+		p.quotaHolder = manifest.Share{Tenant: source.ID, Name: source.Name}
+		return p.requestSlot(ctx, slotRequest{Fork: fork})
+	}
+	return err
+}
+
+type slotRequest struct {
+	Tenant, Fork chain.TenantID
+	// IsCommit also stores the slot.
+	IsCommit bool
+}
+
+func (p *Plan) requestSlot(ctx context.Context, request slotRequest) error {
+	if p.quotaHolder == (manifest.Share{}) {
+		return nil
+	}
+	holder := ownercall.Reference{Name: p.quotaHolder.Name, ID: p.quotaHolder.Tenant}
+	if request.Tenant = holder.ID; holder.ID == p.request.Source.ID {
+		holder = p.request.Source
+	}
+	_, err := ownercall.Call(ctx, p.service.Owners, holder, slotMethod, request)
+	return err
+}
+
+func (load Loader) reserveSlot(ctx context.Context, request slotRequest) (struct{}, error) {
+	tenant, err := load(ctx, request.Tenant)
+	if err != nil {
+		return struct{}{}, err
+	}
+	holder := tenant.GetBackup()
+	if err = commit.CheckNotExpired(holder.Manifest()); err == nil {
+		err = holder.ReserveForkSlot(ctx, request.Fork)
+	}
+	if err == nil && request.IsCommit {
+		err = holder.CommitForkSlot(ctx, request.Fork)
+	}
+	return struct{}{}, err
+}
