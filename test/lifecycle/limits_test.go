@@ -8,6 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
+	"bilberry.dev/bilberry/internal/tools/emulator"
+	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
@@ -22,11 +25,9 @@ func (f *fixture) setLimits(tenant string, settings adminapi.TenantSettings) adm
 	return status
 }
 
-func (f *fixture) connectAsOwner(tenant string) *client.Client {
-	f.t.Helper()
-	token, err := f.admin.CreateToken(f.ctx, tenant, adminapi.TokenRequest{Access: adminapi.AccessOwner})
-	require.NoError(f.t, err)
-	return f.admin.WithToken(token.Token)
+func (f *fixture) connectAsOwner() *client.Client {
+	owner, _ := f.createOwnerClient()
+	return owner
 }
 
 func (f *fixture) requireSQLCode(expectedCode, tenant, sql string) {
@@ -111,10 +112,9 @@ func TestBlockedWritesAndDeleteProtectionSurviveAFailover(t *testing.T) {
 		f.commit("CREATE TABLE notes (body)")
 		f.commit("INSERT INTO notes VALUES (1)")
 		stream := f.admin.OpenStream(name)
-		f.requireSuccess(stream.ExecuteSQL(f.ctx, "BEGIN"))
-		f.requireSuccess(stream.ExecuteSQL(f.ctx, "INSERT INTO notes VALUES (2)"))
+		f.requireSuccess(stream.ExecuteBatch(f.ctx, []client.Statement{{SQL: "BEGIN"}, {SQL: "INSERT INTO notes VALUES (2)"}}))
 		blocked := f.setLimits(name, adminapi.TenantSettings{BlockWrites: new(true), DeleteProtection: new(true)})
-		_, err := stream.ExecuteSQL(f.ctx, "COMMIT")
+		_, err := stream.ExecuteBatch(f.ctx, []client.Statement{{SQL: "COMMIT"}})
 		require.ErrorContains(f.t, err, "block_writes")
 
 		former := f.owner
@@ -136,7 +136,8 @@ func TestBlockedWritesAndDeleteProtectionSurviveAFailover(t *testing.T) {
 		f.requireRowCount(f.admin, 2)
 		require.Equal(f.t, blocked.CommitTxid, f.waitForStatus().CommitTxid)
 
-		fork := f.createFork(name, "copy", "1h")
+		fork, err := f.admin.ForkTenantWithExpiry(f.ctx, name, "copy", chain.Point{}, "1h")
+		require.NoError(f.t, err)
 		require.True(f.t, *fork.Settings.BlockWrites)
 		_, err = f.admin.UpdateSettings(f.ctx, "copy", adminapi.TenantSettings{DeleteProtection: new(true)})
 		f.requireCode(failure.Conflict, err)
@@ -171,13 +172,13 @@ func TestForkQuotaCountsAWholeFamilyAcrossOwners(t *testing.T) {
 		f.createTenant(1)
 		f.createFork(name, "earlier", "1h")
 		f.setLimits(name, adminapi.TenantSettings{MaxForkCount: new(5), Retention: "48h"})
-		owner := f.connectAsOwner(name)
+		owner := f.connectAsOwner()
 		child, err := owner.ForkTenantWithExpiry(f.ctx, name, "child", chain.Point{}, "1h")
 		require.NoError(f.t, err)
-		grandchild, err := f.admin.WithToken(child.Token).ForkTenant(f.ctx, "child", "grandchild", chain.Point{})
+		grandchild, err := f.NewClient(f.Machines[2], child.Token).ForkTenant(f.ctx, "child", "grandchild", chain.Point{})
 		require.NoError(f.t, err)
 		require.Equal(f.t, "48h0m0s", grandchild.Settings.Retention)
-		require.Len(f.t, f.forkConcurrently(f.admin.WithToken(grandchild.Token), "grandchild", "deep", 8), 2)
+		require.Len(f.t, f.forkConcurrently(f.NewClient(f.Machines[2], grandchild.Token), "grandchild", "deep", 8), 2)
 
 		former := f.owner
 		f.useOtherNode(former)
@@ -190,18 +191,49 @@ func TestForkQuotaCountsAWholeFamilyAcrossOwners(t *testing.T) {
 			_, err := f.admin.DeleteTenant(f.ctx, "earlier")
 			return err
 		})
-		require.Len(f.t, f.forkConcurrently(f.connectAsOwner(name), name, "later", 8), 1)
+		require.Len(f.t, f.forkConcurrently(f.admin, name, "later", 8), 1)
 	})
 }
 
 func TestOnlyOwnerTokensHaveAForkQuotaByDefault(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createTenant(1)
-		owner, forkCount := f.connectAsOwner(name), 0
+		owner, forkCount := f.connectAsOwner(), 0
 		for round := range manifest.DefaultMaxForkCount/15 + 1 {
 			forkCount += len(f.forkConcurrently(owner, name, fmt.Sprint("copy-", round, "-"), 15))
 		}
 		require.Equal(f.t, manifest.DefaultMaxForkCount, forkCount)
 		f.createFork(name, "by-admin", "1h")
+	})
+}
+
+func TestLimitsRefuseTheCutoverOfAFollowedTenantButNoCommit(t *testing.T) {
+	runWithAgent(t, func(a *scriptedAgent) {
+		for code, settings := range map[failure.Code]adminapi.TenantSettings{
+			failure.QuotaExceeded: {MaxSizeBytes: new(int64(1)), BlockWrites: new(false)},
+			failure.Conflict:      {MaxSizeBytes: new(int64(0)), BlockWrites: new(true)},
+		} {
+			before := a.setLimits(name, settings)
+			a.capture(fmt.Sprintf("CREATE TABLE added_%s AS SELECT randomblob(50000) AS content", code))
+			a.deliverSpool()
+			require.Greater(a.t, a.waitForStatus().SizeBytes, before.SizeBytes)
+			a.requireCode(code, a.startCutover(adminapi.CutoverRequest{})())
+		}
+	})
+}
+
+func TestCountedForkAnswersAfterTwoRoundsOfPuts(t *testing.T) {
+	runWithOptions(t, cluster.Options{Settings: config.Default(), StoreProfile: emulator.ProfileNone}, func(f *fixture) {
+		f.createForkSource()
+		caller, source := f.connectAsOwner(), name
+		for _, forkName := range []string{"child", "grandchild"} {
+			var fork adminapi.ForkResult
+			var err error
+			rounds := f.listRounds(func() { fork, err = caller.ForkTenantWithExpiry(f.ctx, source, forkName, chain.Point{}, "24h") })
+			require.NoError(f.t, err)
+			require.Equal(f.t, []string{"read", "write", "write", "read"}, rounds, forkName)
+			require.True(f.t, manifest.HasForkSlot(f.readManifest().ForkSlots, fork.ID))
+			caller, source = f.NewClient(f.Machines[2], fork.Token), forkName
+		}
 	})
 }
