@@ -41,7 +41,7 @@ type CreateRequest struct {
 	RefusesDoubleQuotedStrings bool
 	// Retention, if not zero, replaces the node's setting. A fork has none.
 	Retention time.Duration
-	Limits manifest.Limits
+	Limits    manifest.Limits
 	// InlinesSnapshot puts a database of one page into the manifest, which saves a round trip. It needs format 5.
 	InlinesSnapshot bool
 	// Source makes the tenant follow a file. It needs format 5.
@@ -80,7 +80,7 @@ func (s *Service) commitFirstManifest(
 		Tenant: request.Tenant, Name: request.Name, PageSize: request.PageSize, PendingName: request.PendingName,
 		CreatedAt: cmp.Or(request.Owner.ClosedTime, first.CreatedAt), Owner: request.Owner, Compacted: first.Base,
 		Retention: manifest.Retention{Period: cmp.Or(request.Retention, s.options.Retention), IsExplicit: request.Retention != 0},
-		Source: request.Source, Limits: request.Limits,
+		Source:    request.Source, Limits: request.Limits,
 	}
 	m.SetDoubleQuotedStrings(!request.RefusesDoubleQuotedStrings, first.Base.Txid)
 	if parent := request.Parent; parent != nil {

@@ -44,7 +44,9 @@ func (t *Tenant) CommitForkSlot(ctx context.Context, fork chain.TenantID) error 
 }
 
 // AddForkSlots counts existing forks against the tenant's quota, within an Update of next.
-func (t *Tenant) AddForkSlots(next *manifest.Manifest, forks []chain.TenantID) { t.pins.AddSlots(next, forks) }
+func (t *Tenant) AddForkSlots(next *manifest.Manifest, forks []chain.TenantID) {
+	t.pins.AddSlots(next, forks)
+}
 
 // waitForCommit returns once write has ended or called onCommit.
 func waitForCommit(ctx context.Context, write func(ctx context.Context, onCommit func()) error) error {

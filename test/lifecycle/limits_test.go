@@ -8,14 +8,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
-	"bilberry.dev/bilberry/internal/tools/emulator"
-	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/server/client"
+	"bilberry.dev/bilberry/internal/tools/emulator"
+	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 )
 
 func (f *fixture) setLimits(tenant string, settings adminapi.TenantSettings) adminapi.TenantStatus {
@@ -50,7 +50,9 @@ func TestSizeLimitHoldsOnEveryPathAndAllowsDeletions(t *testing.T) {
 		require.Greater(f.t, limited.SizeBytes, int64(100_000))
 
 		f.requireSQLCode("quota_exceeded", name, "INSERT INTO blobs VALUES (2, randomblob(50000))")
-		_, err := f.admin.ExecuteBatch(f.ctx, name, []client.Statement{{SQL: "DELETE FROM search WHERE rowid = 1"}, {SQL: "INSERT INTO blobs VALUES (2, randomblob(50000))"}})
+		_, err := f.admin.ExecuteBatch(f.ctx, name, []client.Statement{
+			{SQL: "BEGIN"}, {SQL: "DELETE FROM search WHERE rowid = 1"}, {SQL: "INSERT INTO blobs VALUES (2, randomblob(50000))"}, {SQL: "COMMIT"},
+		})
 		f.requireCode(failure.QuotaExceeded, err)
 		point := adminapi.Point{Txid: &large.CommitTxid}
 		for _, isDryRun := range []bool{true, false} {
@@ -222,16 +224,17 @@ func TestLimitsRefuseTheCutoverOfAFollowedTenantButNoCommit(t *testing.T) {
 	})
 }
 
-func TestCountedForkAnswersAfterTwoRoundsOfPuts(t *testing.T) {
+func TestQuotaAddsNoRoundTripToAFork(t *testing.T) {
 	runWithOptions(t, cluster.Options{Settings: config.Default(), StoreProfile: emulator.ProfileNone}, func(f *fixture) {
 		f.createForkSource()
 		caller, source := f.connectAsOwner(), name
 		for _, forkName := range []string{"child", "grandchild"} {
 			var fork adminapi.ForkResult
 			var err error
+			uncounted := f.listRounds(func() { f.requireSuccess(f.admin.ForkTenantWithExpiry(f.ctx, source, forkName+"-by-admin", chain.Point{}, "24h")) })
 			rounds := f.listRounds(func() { fork, err = caller.ForkTenantWithExpiry(f.ctx, source, forkName, chain.Point{}, "24h") })
 			require.NoError(f.t, err)
-			require.Equal(f.t, []string{"read", "write", "write", "read"}, rounds, forkName)
+			require.Equal(f.t, uncounted, rounds, forkName)
 			require.True(f.t, manifest.HasForkSlot(f.readManifest().ForkSlots, fork.ID))
 			caller, source = f.NewClient(f.Machines[2], fork.Token), forkName
 		}

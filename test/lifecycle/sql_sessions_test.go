@@ -64,7 +64,7 @@ func (f *fixture) requireDoubleQuotedStrings(tenant string, isAllowed bool) {
 func TestNewTenantRefusesDoubleQuotedStringsUnlessItsCreationAllowsThem(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		for tenant, setting := range map[string]*bool{"default": nil, "refusing": new(false), "allowing": new(true)} {
-			status, err := f.admin.CreateTenant(f.ctx, tenant, adminapi.CreateRequest{DoubleQuotedStrings: setting})
+			status, err := f.admin.CreateTenant(f.ctx, tenant, adminapi.CreateRequest{TenantSettings: adminapi.TenantSettings{DoubleQuotedStrings: setting}})
 			require.NoError(f.t, err)
 			isAllowed := tenant == "allowing"
 			require.Equal(f.t, &isAllowed, status.Settings.DoubleQuotedStrings)

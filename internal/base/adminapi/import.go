@@ -50,7 +50,7 @@ type ImportOptions struct {
 	// DryRun checks the input and creates nothing.
 	DryRun    bool
 	Overrides []ImportOverride
-	Settings TenantSettings
+	Settings  TenantSettings
 }
 
 // ImportReport describes an input that can be imported.

@@ -15,7 +15,7 @@ var statusCodes = map[failure.Code]int{
 	failure.TenantNotFound:     http.StatusNotFound,
 	failure.TenantExists:       http.StatusConflict,
 	failure.Conflict:           http.StatusConflict,
-	failure.QuotaExceeded: http.StatusConflict,
+	failure.QuotaExceeded:      http.StatusConflict,
 	failure.NotBackedUp:        http.StatusConflict,
 	failure.TimestampUncertain: http.StatusConflict,
 	failure.NotCaptured:        http.StatusConflict,

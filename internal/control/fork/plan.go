@@ -61,7 +61,11 @@ func (s *Service) PlanFork(ctx context.Context, request Request, defaultRetentio
 	if err != nil {
 		return nil, err
 	}
-	return s.newPlan(request, base, defaultRetention)
+	plan, err := s.newPlan(request, base, defaultRetention)
+	if err == nil && plan.quotaHolder.Tenant != request.Source.ID {
+		plan.prepareSlot()
+	}
+	return plan, err
 }
 
 func (s *Service) newPlan(request Request, base Base, defaultRetention time.Duration) (*Plan, error) {

@@ -44,8 +44,17 @@ func (p *Plan) ReserveSlot(ctx context.Context, fork chain.TenantID) error {
 
 type slotRequest struct {
 	Tenant, Fork chain.TenantID
-	// IsCommit also stores the slot.
+	// IsCommit also stores the slot. A request without Fork only prepares that.
 	IsCommit bool
+}
+
+// prepareSlot has a holder other than the source start the read that its write needs, beside the check of the fork's name.
+func (p *Plan) prepareSlot() {
+	if holder := p.quotaHolder; holder != (manifest.Share{}) {
+		p.service.Tasks.Go(func(ctx context.Context) {
+			_, _ = ownercall.Call(ctx, p.service.Owners, ownercall.Reference{Name: holder.Name, ID: holder.Tenant}, slotMethod, slotRequest{Tenant: holder.Tenant})
+		})
+	}
 }
 
 func (p *Plan) requestSlot(ctx context.Context, request slotRequest) error {
@@ -66,6 +75,10 @@ func (load Loader) reserveSlot(ctx context.Context, request slotRequest) (struct
 		return struct{}{}, err
 	}
 	holder := tenant.GetBackup()
+	if request.Fork == (chain.TenantID{}) {
+		holder.PreparePin()
+		return struct{}{}, nil
+	}
 	if err = commit.CheckNotExpired(holder.Manifest()); err == nil {
 		err = holder.ReserveForkSlot(ctx, request.Fork)
 	}

@@ -38,7 +38,7 @@ type Tenant interface {
 const (
 	resolveMethod       peer.Method[resolveRequest, Base]     = "resolve"
 	pinMethod           peer.Method[pinRequest, struct{}]     = "pin"
-	slotMethod peer.Method[slotRequest, struct{}] = "fork-slot"
+	slotMethod          peer.Method[slotRequest, struct{}]    = "fork-slot"
 	reportObjectsMethod peer.Method[damageReport, struct{}]   = "report-damaged-objects"
 	compactTailMethod   peer.Method[chain.TenantID, struct{}] = "compact-tail"
 	checkPinsMethod     peer.Method[chain.TenantID, struct{}] = "check-pins"

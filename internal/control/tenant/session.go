@@ -52,7 +52,7 @@ func (t *Tenant) newEngineOptions() engine.Options {
 		RefusesDoubleQuotedStrings: func() bool { return !t.getBackup().Manifest().AllowsDoubleQuotedStrings() },
 		AllowsNewFunctions:         t.host.isUpgraded,
 		WritesSummaries:            t.host.isUpgraded,
-		AdmitCommit: t.admitCommit,
+		AdmitCommit:                t.admitCommit,
 		AdmitLargeCommit: func(sizeBytes int64) (func(), error) {
 			return t.host.writes.AdmitLargeCommit(t.log, sizeBytes)
 		},

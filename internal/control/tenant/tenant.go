@@ -5,9 +5,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/backup"
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/progress"
 	"bilberry.dev/bilberry/internal/base/resource"

@@ -1,9 +1,9 @@
 package manifest
 
 import (
-	"time"
 	"cmp"
 	"slices"
+	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"

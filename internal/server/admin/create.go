@@ -1,9 +1,9 @@
 package admin
 
 import (
-	"slices"
 	"cmp"
 	"context"
+	"slices"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/failure"

@@ -22,7 +22,7 @@ type Upload struct {
 	// Size is the length of Content in bytes, or -1 if that is unknown.
 	Size int64
 	// Allow lists values of adminapi.ImportOverride, separated by commas.
-	Allow string
+	Allow    string
 	Settings adminapi.TenantSettings
 }
 

@@ -79,7 +79,7 @@ type Options struct {
 	// AdmitCommit, if not nil, may roll back any transaction. It gets the size of the database before and after it.
 	// release follows the commit.
 	AdmitCommit func(previousBytes, nextBytes int64, isDeletion bool) (release func(), err error)
-	Limits           Limits
+	Limits      Limits
 	// RefusesDoubleQuotedStrings, if not nil, is called before each statement.
 	RefusesDoubleQuotedStrings func() bool
 	// AllowsNewFunctions, if not nil, is false while the next owner may lack RoundedMath and the extension functions.
