@@ -34,21 +34,23 @@ func newTenantCreateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "create NAME",
 		Short:   "Create an empty database",
-		Example: "  bilberry tenant create shop\n  bilberry tenant create media --page-size 16384 --auto-vacuum incremental",
+		Example: "  bilberry tenant create shop --retention 7d --max-size 5GB --max-forks 10\n  bilberry tenant create media --page-size 16384 --auto-vacuum incremental",
 		Args:    checkArgumentCount,
 	}
 	modes := []string{"none", "full", "incremental"}
 	pageSize := command.Flags().Int("page-size", 4096, "page size in bytes, a power of two from 512 to 65536")
 	mode := command.Flags().String("auto-vacuum", "none", "none, full or incremental")
 	setFlagCompletions(command, "auto-vacuum", modes...)
-	getDoubleQuotedStrings := addDoubleQuotedStringsFlag(command)
+	getSettings := addSettingFlags(command, true)
 	return bindClusterAction(command, func(ctx context.Context, cluster *client.Client, arguments []string) (commandOutput, error) {
 		if !slices.Contains(modes, *mode) {
 			return commandOutput{}, newUsageError("--auto-vacuum is %q, expected none, full or incremental", *mode)
 		}
-		request := adminapi.CreateRequest{
-			PageSize: *pageSize, AutoVacuum: slices.Index(modes, *mode), DoubleQuotedStrings: getDoubleQuotedStrings(),
+		settings, err := getSettings()
+		if err != nil {
+			return commandOutput{}, err
 		}
+		request := adminapi.CreateRequest{PageSize: *pageSize, AutoVacuum: slices.Index(modes, *mode), TenantSettings: settings}
 		// The request omits a page size of 0, so the node would not refuse it.
 		if err := engine.ValidateFileOptions(request.PageSize, request.AutoVacuum); err != nil {
 			return commandOutput{}, err

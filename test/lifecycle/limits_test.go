@@ -231,7 +231,9 @@ func TestQuotaAddsNoRoundTripToAFork(t *testing.T) {
 		for _, forkName := range []string{"child", "grandchild"} {
 			var fork adminapi.ForkResult
 			var err error
-			uncounted := f.listRounds(func() { f.requireSuccess(f.admin.ForkTenantWithExpiry(f.ctx, source, forkName+"-by-admin", chain.Point{}, "24h")) })
+			uncounted := f.listRounds(func() {
+				f.requireSuccess(f.admin.ForkTenantWithExpiry(f.ctx, source, forkName+"-by-admin", chain.Point{}, "24h"))
+			})
 			rounds := f.listRounds(func() { fork, err = caller.ForkTenantWithExpiry(f.ctx, source, forkName, chain.Point{}, "24h") })
 			require.NoError(f.t, err)
 			require.Equal(f.t, uncounted, rounds, forkName)

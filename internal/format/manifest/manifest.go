@@ -69,6 +69,9 @@ type Manifest struct {
 	Retention Retention `json:"retention,omitzero"`
 	// StrictQuotesAfter, if not nil, is the txid after which the tenant refuses double-quoted strings. It needs format 5.
 	StrictQuotesAfter *chain.Txid `json:"strict_quotes_after,omitempty"`
+	// Limits and ForkSlots, the forks that count against the tenant's quota, need format 5.
+	Limits    Limits     `json:"limits,omitzero"`
+	ForkSlots []ForkSlot `json:"fork_slots,omitempty"`
 	// Horizon is the oldest retained point. Earlier times and txids have expired.
 	Horizon Horizon `json:"horizon,omitzero"`
 	// UncertainTimes has the retained ranges of uncertain commit times. The stream of Owner may have further ones.

@@ -108,8 +108,8 @@ type Tenant interface {
 	Snapshot(ctx context.Context) error
 	Compact(ctx context.Context) error
 	Verify(ctx context.Context, request adminapi.VerifyRequest) (adminapi.VerifyResult, error)
-	// UpdateSettings durably stores retention unless it is zero, and doubleQuotedStrings unless it is nil.
-	UpdateSettings(ctx context.Context, retention time.Duration, doubleQuotedStrings *bool) error
+	// UpdateSettings durably stores those of the valid settings that are set.
+	UpdateSettings(ctx context.Context, settings adminapi.TenantSettings) error
 	Delete(ctx context.Context) error
 	// Move returns once the node with the given id owns the tenant.
 	Move(ctx context.Context, node string) error

@@ -17,7 +17,7 @@ func (h *Handler) listTenantEndpoints() []gateway.Endpoint {
 	point, expectedID := []string{"txid", "timestamp", "mark", "expected_id"}, []string{"expected_id"}
 	onOwner, repeatable := h.routeToOwner, h.operations.MakeRepeatable
 	return append(h.listSourceEndpoints(), []gateway.Endpoint{
-		{Pattern: "PUT " + tenant, Name: "create", Role: admin, Query: []string{"dry_run", "allow"}, Body: gateway.JSONOrDatabaseBody,
+		{Pattern: "PUT " + tenant, Name: "create", Role: admin, Query: append([]string{"dry_run", "allow"}, adminapi.SettingNames...), Body: gateway.JSONOrDatabaseBody,
 			Serve: h.serveCreate},
 		{Pattern: "GET " + tenant, Name: "get_status", Role: viewer, Access: owner, Query: []string{"include_deleted"}, AllowsDeleted: true,
 			AllowsID: true, Serve: h.serveStatusOrCopy},

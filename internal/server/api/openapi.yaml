@@ -40,6 +40,12 @@ paths:
           in: query
           description: Accept a dump that is `empty` or `unterminated`, or has `invalid_utf8` or `new_rowids`. Separate by commas.
           schema: {type: string}
+        - {name: retention, in: query, description: This and the following give an import its TenantSettings., schema: {type: string}}
+        - {name: double_quoted_strings, in: query, schema: {type: boolean}}
+        - {name: max_size_bytes, in: query, schema: {type: integer}}
+        - {name: max_fork_count, in: query, schema: {type: integer}}
+        - {name: block_writes, in: query, schema: {type: boolean}}
+        - {name: delete_protection, in: query, schema: {type: boolean}}
       requestBody:
         content:
           application/json: {schema: {$ref: "#/components/schemas/CreateRequest"}}
@@ -531,7 +537,7 @@ components:
         code:
           type: string
           enum: [invalid_request, unauthorized, forbidden, not_found, tenant_not_found, tenant_exists, conflict,
-            not_backed_up, point_expired, object_missing, object_corrupt, too_large, rate_limited, backlog_full,
+            not_backed_up, point_expired, object_missing, object_corrupt, too_large, rate_limited, backlog_full, quota_exceeded,
             timestamp_uncertain, not_captured, source_fenced, source_diverged, unavailable, outcome_unknown, internal]
         message: *string
         key: {type: string, description: The bucket-relative key of the missing or corrupt object.}
@@ -624,6 +630,15 @@ components:
         page_size: {type: integer, enum: [512, 1024, 2048, 4096, 8192, 16384, 32768, 65536], default: 4096}
         auto_vacuum: {type: integer, enum: [0, 1, 2], default: 0}
         double_quoted_strings: {type: boolean, description: False by default once every node is upgraded.}
+        retention: {type: string, description: A duration such as 720h. The default is the node's setting.}
+        max_size_bytes: &max_size {type: integer, minimum: 0, description: The size beyond which the database does not grow. 0 is no limit.}
+        max_fork_count: &max_forks
+          type: integer
+          minimum: -1
+          maximum: 5000
+          description: Live forks, with forks of forks. -1 selects the default, 100 by owner tokens, for which a status omits the field.
+        block_writes: &block_writes {type: boolean, description: Refuses every write.}
+        delete_protection: &delete_protection {type: boolean, description: Refuses the deletion of the tenant.}
     ImportResult:
       allOf:
         - {$ref: "#/components/schemas/TenantStatus"}
@@ -707,6 +722,10 @@ components:
       properties:
         retention: {type: string, description: A duration such as 720h. Absent from a status while it is unknown and nothing expires.}
         double_quoted_strings: {type: boolean, description: Whether an unknown name in double quotes is taken for a string.}
+        max_size_bytes: *max_size
+        max_fork_count: *max_forks
+        block_writes: *block_writes
+        delete_protection: *delete_protection
     TenantEntry:
       type: object
       properties:
