@@ -231,9 +231,10 @@ func TestQuotaAddsNoRoundTripToAFork(t *testing.T) {
 		for _, forkName := range []string{"child", "grandchild"} {
 			var fork adminapi.ForkResult
 			var err error
-			uncounted := f.listRounds(func() {
-				f.requireSuccess(f.admin.ForkTenantWithExpiry(f.ctx, source, forkName+"-by-admin", chain.Point{}, "24h"))
-			})
+			// A node that has no index of the base in its cache reads for longer, with or without a quota.
+			for nodes, count := map[string]bool{}, 0; len(nodes) < len(f.Machines); count++ {
+				nodes[f.createFork(source, fmt.Sprint(forkName, count), "24h").Owner] = true
+			}
 			rounds := f.listRounds(func() { fork, err = caller.ForkTenantWithExpiry(f.ctx, source, forkName, chain.Point{}, "24h") })
 			require.NoError(f.t, err)
 			require.Equal(f.t, []string{"read", "write", "write", "read"}, rounds, forkName)
