@@ -43,6 +43,9 @@ func (r *Reader) CheckFenceable() error {
 
 // PauseWrites stops the application's commits until ResumeWrites. It returns ErrBusy during a long transaction.
 func (r *Reader) PauseWrites() (err error) {
+	if !r.verifyPath(0) {
+		return ErrBusy
+	}
 	pause := &writePause{}
 	if pause.database, err = os.OpenFile(r.path, os.O_RDWR, 0); err != nil {
 		return err
@@ -98,7 +101,7 @@ func (r *Reader) SetFenced(isFenced bool) error {
 	}
 	if err := r.watcher.ReadEvents(); err != nil {
 		return err
-	} else if !r.timeline.isSettled || r.events.isPending.Load() {
+	} else if !r.verifyPath(0) || !r.timeline.isSettled || r.events.isPending.Load() {
 		return ErrBusy
 	}
 	if r.index != nil {

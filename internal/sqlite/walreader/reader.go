@@ -39,13 +39,15 @@ type Cursor struct {
 
 // Reader follows one database. Its methods are for one goroutine unless they say otherwise.
 type Reader struct {
-	path     string
-	watcher  *Watcher
-	events   *subscription
-	database *os.File
-	inode    uint64
-	pageSize int
-	timeline timeline
+	// path is givenPath without symbolic links.
+	givenPath, path string
+	watcher         *Watcher
+	events          *subscription
+	database        *os.File
+	databaseInfo    fs.FileInfo
+	inode           uint64
+	pageSize        int
+	timeline        timeline
 
 	// log is nil without a -wal file, and index while no process has been seen to use it.
 	log   *logFile
@@ -71,7 +73,7 @@ type Reader struct {
 // Open continues after cursor, all of whose later commits were made after watermark. It calls wake, which must not
 // block, whenever an event needs a Refresh. A file that cannot be followed gives failure.InvalidRequest.
 func Open(watcher *Watcher, path string, cursor Cursor, watermark time.Time, wake func()) (_ *Reader, err error) {
-	r := &Reader{watcher: watcher, cursor: cursor, timeline: timeline{pollTime: watermark}}
+	r := &Reader{givenPath: path, watcher: watcher, cursor: cursor, timeline: timeline{pollTime: watermark, pathTime: watermark}}
 	// SQLite keeps the WAL beside the target of a symbolic link.
 	if r.path, err = filepath.EvalSymlinks(path); err != nil {
 		return nil, err
@@ -95,7 +97,7 @@ func (r *Reader) openDatabase() (err error) {
 	} else if !info.Mode().IsRegular() {
 		return newRefusal("it is not a regular file; exclude it from the pattern")
 	}
-	r.inode = info.Sys().(*syscall.Stat_t).Ino
+	r.databaseInfo, r.inode = info, info.Sys().(*syscall.Stat_t).Ino
 	var fileSystem unix.Statfs_t
 	if err = unix.Fstatfs(int(r.database.Fd()), &fileSystem); err != nil {
 		return &fs.PathError{Op: "statfs", Path: r.path, Err: err}

@@ -59,6 +59,7 @@ func (r *Reader) refreshHead() error {
 	for {
 		start := time.Now()
 		r.headTime = start
+		r.verifyPath(pathCheckInterval)
 		var events fileEvents
 		if err := r.watcher.update(func() {
 			events = r.events.fileEvents

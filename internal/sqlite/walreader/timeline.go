@@ -53,6 +53,9 @@ type timeline struct {
 	// observations cover every unread commit that was made before pollTime.
 	observations []observation
 	pollTime     time.Time
+	// pathTime is when the path last named the open file. It limits the watermark once isPathStale is set.
+	pathTime    time.Time
+	isPathStale bool
 	// isSettled is false while the reader handles an event, and may watch another WAL than the application writes.
 	isSettled bool
 	// isResyncing holds the watermark at heldWatermark.
@@ -161,13 +164,18 @@ func (r *Reader) Poll(start time.Time) Activity {
 // GetWatermark returns a time such that every earlier commit has passed Advance. It is safe for concurrent use.
 func (r *Reader) GetWatermark() time.Time {
 	readTime := r.watcher.getReadTime()
+	r.verifyPath(0)
 	r.timeline.mutex.Lock()
 	defer r.timeline.mutex.Unlock()
 	// The poll also finds the commit of an exclusive connection, whose write lock SuspendPolling cannot see.
 	if r.timeline.isSuspended && !r.events.isPending.Load() && r.timeline.pollLocked(readTime, r.events) != Idle {
 		r.events.wake()
 	}
-	return r.timeline.getWatermarkLocked()
+	watermark := r.timeline.getWatermarkLocked()
+	if r.timeline.isPathStale && watermark.After(r.timeline.pathTime) {
+		return r.timeline.pathTime
+	}
+	return watermark
 }
 
 // SuspendPolling makes the next write to the files call wake, and reports whether Poll is unnecessary until the next Refresh.
