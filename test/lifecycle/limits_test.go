@@ -3,8 +3,11 @@ package lifecycle_test
 import (
 	"bytes"
 	"fmt"
+	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -227,19 +230,29 @@ func TestLimitsRefuseTheCutoverOfAFollowedTenantButNoCommit(t *testing.T) {
 func TestQuotaAddsNoRoundTripToAFork(t *testing.T) {
 	runWithOptions(t, cluster.Options{Settings: config.Default(), StoreProfile: emulator.ProfileNone}, func(f *fixture) {
 		f.createForkSource()
-		caller, source := f.connectAsOwner(), name
-		for _, forkName := range []string{"child", "grandchild"} {
-			var fork adminapi.ForkResult
-			var err error
-			// A node that has no index of the base in its cache reads for longer, with or without a quota.
-			for nodes, count := map[string]bool{}, 0; len(nodes) < len(f.Machines); count++ {
-				nodes[f.createFork(source, fmt.Sprint(forkName, count), "24h").Owner] = true
+		owner := f.connectAsOwner()
+		var child adminapi.ForkResult
+		var err error
+		rounds := f.listRounds(func() { child, err = owner.ForkTenantWithExpiry(f.ctx, name, "child", chain.Point{}, "24h") })
+		require.NoError(f.t, err)
+		require.Equal(f.t, []string{"read", "write", "write", "read"}, rounds)
+		require.True(f.t, manifest.HasForkSlot(f.readManifest().ForkSlots, child.ID))
+
+		// The pin and the slot of a fork's fork are in two manifests. Each write waits here until the other has begun.
+		time.Sleep(time.Minute)
+		hasBegun := map[string]*atomic.Bool{f.id.KeyPrefix() + "manifest.0": {}, child.ID.KeyPrefix() + "manifest.0": {}}
+		var wasSerial atomic.Bool
+		f.hook.Store(new(storeHook(func(_ *cluster.Machine, method, key string) {
+			if own := hasBegun[key]; own != nil && method == http.MethodPut && !own.Swap(true) {
+				time.Sleep(roundGap)
+				for _, other := range hasBegun {
+					wasSerial.CompareAndSwap(false, !other.Load())
+				}
 			}
-			rounds := f.listRounds(func() { fork, err = caller.ForkTenantWithExpiry(f.ctx, source, forkName, chain.Point{}, "24h") })
-			require.NoError(f.t, err)
-			require.Equal(f.t, []string{"read", "write", "write", "read"}, rounds, forkName)
-			require.True(f.t, manifest.HasForkSlot(f.readManifest().ForkSlots, fork.ID))
-			caller, source = f.NewClient(f.Machines[2], fork.Token), forkName
-		}
+		})))
+		grandchild, err := f.NewClient(f.Machines[2], child.Token).ForkTenantWithExpiry(f.ctx, "child", "grandchild", chain.Point{}, "24h")
+		require.NoError(f.t, err)
+		require.False(f.t, wasSerial.Load())
+		require.True(f.t, manifest.HasForkSlot(f.readManifest().ForkSlots, grandchild.ID))
 	})
 }
