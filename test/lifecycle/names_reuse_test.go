@@ -253,7 +253,9 @@ func TestRetentionOfATenantWhoseNameWasReusedIsSetByID(t *testing.T) {
 		f.createTenant(1)
 		f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
 		f.requireSuccess(f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{}))
-		address, settings := "id:"+f.id.String(), adminapi.TenantSettings{Retention: "168h0m0s", DoubleQuotedStrings: new(true)}
+		address, settings := "id:"+f.id.String(), adminapi.TenantSettings{
+			Retention: "168h0m0s", DoubleQuotedStrings: new(true), MaxSizeBytes: new(int64(0)), BlockWrites: new(false), DeleteProtection: new(false),
+		}
 		for _, machine := range f.Machines {
 			status, err := f.connect(machine).UpdateSettings(f.ctx, address, settings)
 			require.NoError(f.t, err)
