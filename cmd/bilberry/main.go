@@ -25,9 +25,9 @@ func newRootCommand() *cobra.Command {
 	}
 	root.PersistentFlags().Bool("json", false, "print results and errors as JSON")
 	root.AddCommand(
-		newAgentCommand(), newBenchCommand(), newCheckCommand(), newClusterCommand(), newDevCommand(), newDoctorCommand(), newEmulatorCommand(),
+		newAgentCommand(), newAuditCommand(), newBenchCommand(), newCheckCommand(), newClusterCommand(), newDevCommand(), newDoctorCommand(), newEmulatorCommand(),
 		newFleetCommand(), newInspectCommand(), newNodeCommand(), newRestoreCommand(), newSQLCommand(), newStoreCommand(), newTenantCommand(),
-		newTokenCommand(), newVerifyCommand(), newVersionCommand(),
+		newStaffTokenCommand(), newTokenCommand(), newVerifyCommand(), newVersionCommand(),
 	)
 	return root
 }

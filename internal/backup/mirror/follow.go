@@ -32,7 +32,7 @@ func (m *Mirror) Follow(ctx context.Context) error {
 	defer workers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for _, follow := range []func(context.Context){m.followListings, m.followTenants, m.followScrubs, m.followAgentRecords} {
+	for _, follow := range []func(context.Context){m.followListings, m.followTenants, m.followScrubs, m.followAgentRecords, m.followAuditLog} {
 		workers.Go(func() { follow(ctx) })
 	}
 	return m.followStreams(ctx, &workers)

@@ -122,7 +122,7 @@ func (m *Mirror) RunPass(ctx context.Context) (Report, error) {
 		err = m.syncStreams(ctx)
 	}
 	if err == nil {
-		err = m.copyAgentRecords(ctx, map[string]string{})
+		err = errors.Join(m.copyAgentRecords(ctx, map[string]string{}), m.copyAuditLog(ctx, m.newLogCopiers()))
 	}
 	return m.GetReport(), err
 }

@@ -36,6 +36,11 @@ type Config struct {
 	// MirrorURLs are the `store mirror` processes whose status the fleet summary includes.
 	MirrorURLs []string `key:"mirror_urls"`
 
+	// AuditAdminTokenSQL records the SQL of the admin token like that of staff. It is off, because each request then waits
+	// for two fsyncs (journal/audit-log.md). Turn it on if no application uses that token.
+	AuditAdminTokenSQL bool          `key:"audit_admin_token_sql"`
+	AuditRetention     time.Duration `key:"audit_retention"`
+
 	Retention          time.Duration `key:"retention"`
 	GCGrace            time.Duration `key:"gc_grace" zero:"allowed"`
 	VerifyInterval     time.Duration `key:"verify_interval"`
@@ -91,6 +96,7 @@ func Default() Config {
 	return Config{
 		Listen:             "127.0.0.1:8080",
 		Retention:          720 * time.Hour,
+		AuditRetention:     400 * 24 * time.Hour,
 		GCGrace:            time.Hour,
 		VerifyInterval:     24 * time.Hour,
 		DormantAfter:       time.Hour,

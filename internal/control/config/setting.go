@@ -98,7 +98,7 @@ func (s setting) assignText(text string) error {
 		*target, err = ParseByteCount(text)
 	case *time.Duration:
 		parse := timestamp.ParseDuration
-		if s.key == "retention" {
+		if s.key == "retention" || s.key == "audit_retention" {
 			parse = timestamp.ParseRetention
 		}
 		if *target, err = parse(text); err != nil {

@@ -1,6 +1,8 @@
 package admin
 
 import (
+	"slices"
+
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/server/gateway"
 )
@@ -9,7 +11,7 @@ const viewer, support, admin, root = adminapi.RoleViewer, adminapi.RoleSupport, 
 
 // ListEndpoints returns the admin routes. Each has its entry in openapi.yaml.
 func (h *Handler) ListEndpoints() []gateway.Endpoint {
-	return append(h.listTenantEndpoints(), h.listClusterEndpoints()...)
+	return slices.Concat(h.listTenantEndpoints(), h.listClusterEndpoints(), h.listStaffEndpoints())
 }
 
 func (h *Handler) listTenantEndpoints() []gateway.Endpoint {

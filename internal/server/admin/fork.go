@@ -37,7 +37,7 @@ func serveForkList(c *gateway.Call, source Tenant) error {
 func (h *Handler) buildForkRequest(c *gateway.Call, source Tenant, body adminapi.ForkRequest) (request ForkRequest, err error) {
 	request = ForkRequest{
 		SourceName: c.TenantName, SourceID: source.ID(), SourceOwner: h.gateway.Config.NodeID,
-		Name: body.Name, MayReuseName: c.Identity.Admin, SharesLimits: !c.Identity.Admin,
+		Name: body.Name, MayReuseName: c.Identity.GetRole().Includes(admin), SharesLimits: !c.Identity.Admin,
 	}
 	request.Point, err = body.ToChain()
 	if err = errors.Join(err, catalog.ValidateName(body.Name)); err != nil {
@@ -94,7 +94,7 @@ func (h *Handler) serveFork(c *gateway.Call, source Tenant) error {
 			}
 			token, err := h.gateway.Authenticator.IssueToken(auth.Grant{
 				Tenant: result.ID, TenantName: request.Name, Access: adminapi.AccessOwner, ExpiresAt: c.Identity.ExpiresAt,
-				ShareName: request.Creator.Share.Name, ShareID: request.Creator.Share.Tenant, Ancestors: ancestors,
+				ShareName: request.Creator.Share.Name, ShareID: request.Creator.Share.Tenant, Ancestors: ancestors, Holder: c.Identity.Holder,
 			})
 			result.Token, details["token_id"] = token.Token, token.ID
 			return err

@@ -11,6 +11,7 @@ import (
 	"bilberry.dev/bilberry/internal/server/gateway"
 	"bilberry.dev/bilberry/internal/server/operation"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
+	"bilberry.dev/bilberry/internal/store/tokenlist"
 )
 
 // Options holds the dependencies of a Handler.
@@ -30,6 +31,7 @@ type Handler struct {
 	operations   *operation.Runner
 	backend      Backend
 	readAuditor  *gateway.ReadAuditor
+	tokenCache   *tokenlist.Cache
 	detector     *health.Detector
 	expiryClock  clock.Clock
 	recordPeriod func(chain.TenantID, *engine.Ownership)
@@ -44,13 +46,16 @@ func NewHandler(options Options) *Handler {
 		detector:    health.NewDetector(options.Gateway.Config.NodeID, options.Gateway.Membership),
 		expiryClock: options.ExpiryClock, recordPeriod: options.RecordPeriod, readAuditor: options.Gateway.NewReadAuditor(),
 	}
-	options.Gateway.CheckAgentToken = h.newAgentTokenCache().CheckToken
+	h.tokenCache = h.newTokenCache()
+	options.Gateway.CheckListedToken = h.tokenCache.CheckToken
+	go h.tokenCache.RenewWhileIdle(options.Gateway.Lifetime)
 	return h
 }
 
 // HandlePeers makes server answer the calls that the Handlers of other nodes make.
 func (h *Handler) HandlePeers(server *peer.Server) {
 	forkMethod.Handle(server, h.forkForPeer)
+	renewTokensMethod.Handle(server, h.renewTokenCache)
 	h.handleSourcePeers(server)
 }
 

@@ -82,9 +82,16 @@ func (h *Handler) serveRegistration(c *gateway.Call) error {
 		if feed == nil {
 			return follow.NewNotFollowedError(c.TenantName, hasTenant)
 		}
-		state, err := feed.Register(c.GetContext(), registration, c.Identity.Admin)
-		if err == nil && registration.Epoch == 0 {
-			h.gateway.AuditLog.WriteRecord(c, "ok", gateway.AuditDetails{"request": registration, "tenant_id": tenant.ID()})
+		var state sourceapi.State
+		register := func() (err error) {
+			state, err = feed.Register(c.GetContext(), registration, c.Identity.Admin)
+			return err
+		}
+		var err error
+		if registration.Epoch == 0 {
+			err = h.gateway.AuditLog.RunAudited(c, gateway.AuditDetails{"request": registration, "tenant_id": tenant.ID()}, register)
+		} else {
+			err = register()
 		}
 		return c.WriteResult(state, err)
 	})
@@ -92,14 +99,18 @@ func (h *Handler) serveRegistration(c *gateway.Call) error {
 	if failure.CodeOf(err) != failure.TenantNotFound || hasTenant {
 		return err
 	}
-	state, copyErr := h.startCopy(c.GetContext(), follow.CopyRequest{Name: c.TenantName, Registration: registration, IsAdmin: c.Identity.Admin})
+	var state sourceapi.State
+	details := gateway.AuditDetails{"request": registration}
+	copyErr := h.gateway.AuditLog.RunAudited(c, details, func() (err error) {
+		state, err = h.startCopy(c.GetContext(), follow.CopyRequest{Name: c.TenantName, Registration: registration, IsAdmin: c.Identity.Admin})
+		details["copy_node"] = state.Session.Node
+		return err
+	})
 	if failure.CodeOf(copyErr) == failure.TenantExists {
 		// An earlier copy may have been finished meanwhile.
 		if err := registerOnOwner(c); failure.CodeOf(err) != failure.TenantNotFound {
 			return err
 		}
-	} else if copyErr == nil {
-		h.gateway.AuditLog.WriteRecord(c, "ok", gateway.AuditDetails{"request": registration, "copy_node": state.Session.Node})
 	}
 	return c.WriteResult(state, copyErr)
 }

@@ -1,7 +1,7 @@
 package admin
 
 import (
-	"net/http"
+	"cmp"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
@@ -37,13 +37,13 @@ func (h *Handler) serveCreateToken(c *gateway.Call, tenant Tenant) error {
 	}
 	token, err := h.gateway.Authenticator.IssueToken(auth.Grant{
 		Tenant: tenant.ID(), TenantName: c.TenantName, Access: body.Access, Epoch: tenant.GetTokens().Epoch, ExpiresAt: expiresAt,
-		ShareName: tenant.GetShare().Name, ShareID: tenant.GetShare().Tenant, Ancestors: ancestors,
+		ShareName: tenant.GetShare().Name, ShareID: tenant.GetShare().Tenant, Ancestors: ancestors, Holder: c.Identity.Holder,
 	})
 	if err != nil {
 		return err
 	}
-	h.gateway.AuditLog.WriteRecord(c, "ok", gateway.AuditDetails{"token_id": token.ID, "access": token.Access, "expires_at": token.ExpiresAt})
-	return c.WriteJSON(http.StatusOK, token)
+	details := gateway.AuditDetails{"token_id": token.ID, "access": token.Access, "expires_at": token.ExpiresAt}
+	return c.WriteResult(token, h.gateway.AuditLog.WriteRecord(c, gateway.OutcomeOK, details))
 }
 
 func getExpiry(request adminapi.TokenRequest, now time.Time) (*time.Time, error) {
@@ -85,7 +85,7 @@ func (h *Handler) serveRevokeTokens(c *gateway.Call, tenant Tenant) error {
 	return c.WriteResult(adminapi.RevokeResult{Revoked: target.TokenID}, err)
 }
 
-// identifyRevokedToken takes the zero tenant for an agent token.
+// identifyRevokedToken takes the zero tenant for an agent or staff token.
 func (h *Handler) identifyRevokedToken(request adminapi.RevokeRequest, tenant chain.TenantID) (auth.Identity, error) {
 	switch request {
 	case adminapi.RevokeRequest{}:
@@ -98,6 +98,7 @@ func (h *Handler) identifyRevokedToken(request adminapi.RevokeRequest, tenant ch
 		if err != nil || identity.Tenant != tenant {
 			return auth.Identity{}, failure.Errorf(failure.InvalidRequest, `field "token" is not a token of %s`, auth.DescribeHolder(tenant))
 		}
+		identity.TokenID = cmp.Or(identity.TokenID, identity.GetListedID())
 		return identity, nil
 	}
 	return auth.Identity{}, failure.Errorf(failure.InvalidRequest, `exactly one of the fields "id", "token" and "all" is required`)

@@ -14,6 +14,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/base/timeslice"
 	"bilberry.dev/bilberry/internal/base/vfs"
+	"bilberry.dev/bilberry/internal/control/audit"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/control/peer"
@@ -21,6 +22,7 @@ import (
 	"bilberry.dev/bilberry/internal/server/gateway"
 	"bilberry.dev/bilberry/internal/server/operation"
 	"bilberry.dev/bilberry/internal/server/sqlapi"
+	"bilberry.dev/bilberry/internal/store/layout"
 )
 
 // Backend is the node behind the API. The local tenants of its routes implement Tenant.
@@ -28,6 +30,7 @@ type Backend interface {
 	gateway.Router
 	operation.Store
 	admin.Backend
+	audit.Node
 }
 
 // Tenant is a tenant that this node owns.
@@ -71,7 +74,12 @@ type Handler struct {
 
 // NewHandler returns a Handler. options.Config must be valid.
 func NewHandler(options Options) *Handler {
+	auditLog := audit.Start(audit.Options{
+		Kind: layout.AuditObject, Retention: options.Config.AuditRetention, LocalFileName: "audit.log",
+		Node: options.Backend, Config: options.Config, FS: options.FS, Clock: options.Clock, Membership: options.Membership,
+	})
 	entry := gateway.New(gateway.Options{
+		Audit:  auditLog,
 		Router: options.Backend, Config: options.Config, Clock: options.Clock, FS: options.FS,
 		Resources: options.Resources, Scheduler: options.Scheduler, Membership: options.Membership,
 		BucketKey: options.BucketKey, Metrics: options.Metrics, RepeatedStop: options.RepeatedStop,
@@ -133,6 +141,7 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 // HandlePeers makes server answer the calls that the Handlers of other nodes make.
 func (h *Handler) HandlePeers(server *peer.Server) {
 	h.Admin.HandlePeers(server)
+	h.Gateway.Audit.HandlePeers(server)
 	h.SQL.HandlePeers(server)
 	server.HandleMultiplexed(h.Gateway.Lifetime, h.Gateway.Hijacked.Admit)
 }
@@ -151,4 +160,5 @@ func (h *Handler) Close() {
 	h.Gateway.Close()
 	h.SQL.Close()
 	h.Operations.AwaitOperations()
+	h.Gateway.Audit.Close()
 }

@@ -343,6 +343,39 @@ paths:
         "200": {description: The receipt., content: {application/json: {schema: {$ref: "#/components/schemas/PurgeResult"}}}}
         "202": *operation
         default: *error
+  /v1/staff-tokens:
+    post:
+      operationId: create_staff_token
+      summary: Issue a named, expiring token with a role. Only the admin token may.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/StaffTokenRequest"}}}}
+      responses: {"200": {description: The token., content: {application/json: {schema: {$ref: "#/components/schemas/StaffToken"}}}}, default: *error}
+    get:
+      operationId: list_staff_tokens
+      summary: List the valid staff tokens, without their secrets.
+      responses: {"200": {description: All of them., content: {application/json: {schema: {$ref: "#/components/schemas/StaffTokenList"}}}}, default: *error}
+  /v1/staff-tokens/revoke:
+    post:
+      operationId: revoke_staff_tokens
+      summary: Revoke one staff token, those of one name, or all. The call takes 5 s, after which no node that reaches the store accepts them.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/StaffRevokeRequest"}}}}
+      responses: {"200": {description: Revoked., content: {application/json: {schema: {$ref: "#/components/schemas/RevokeResult"}}}}, default: *error}
+  /v1/caller:
+    get:
+      operationId: get_caller
+      summary: Describe the caller's admin or staff token.
+      responses: {"200": {description: The caller., content: {application/json: {schema: {$ref: "#/components/schemas/Caller"}}}}, default: *error}
+  /v1/audit:
+    get:
+      operationId: read_audit_log
+      summary: List the audit records of all nodes, oldest first. A page may be short or empty and still have next_cursor.
+      parameters:
+        - {name: tenant, in: query, schema: {type: string}}
+        - {name: holder, in: query, description: The name of a staff token or an actor., schema: {type: string}}
+        - {name: from_time, in: query, schema: {type: string, format: date-time}}
+        - {name: to_time, in: query, schema: {type: string, format: date-time}}
+        - *cursor
+        - *limit
+      responses: {"200": {description: One page., content: {application/json: {schema: {$ref: "#/components/schemas/AuditPage"}}}}, default: *error}
   /v1/tenants/{name}/move:
     parameters: *tenant
     post:
@@ -713,6 +746,37 @@ components:
     AgentTokenRequest:
       type: object
       properties: {name_prefix: {type: string, description: Without it any name is allowed.}, expires_at: *time, expires_in: *string}
+    StaffTokenRequest:
+      type: object
+      required: [name, role]
+      description: Without an expiry the token lasts 90 days. The maximum is 366.
+      properties: {name: *string, role: &staff_role {type: string, enum: [viewer, support, admin]}, expires_at: *time, expires_in: *string}
+    StaffToken:
+      type: object
+      properties: {token: {type: string, description: Only at its creation.}, id: *string, name: *string, role: *staff_role, created_at: *time, expires_at: *time}
+    StaffTokenList:
+      type: object
+      properties: {tokens: {type: array, items: {$ref: "#/components/schemas/StaffToken"}}}
+    StaffRevokeRequest:
+      type: object
+      description: Exactly one field.
+      properties: {name: *string, id: *string, token: *string, all: {type: boolean}}
+    Caller:
+      type: object
+      properties: {name: *string, role: {type: string, enum: [viewer, support, admin, root]}, expires_at: *optional_time}
+    AuditPage:
+      type: object
+      properties:
+        records:
+          type: array
+          items:
+            type: object
+            properties:
+              {id: *string, time: *time, node: *string, action: *string, actor: *string, holder: *string, role: *staff_role,
+              client: *string, tenant: *string, outcome: *string, details: {type: object}}
+        next_cursor: *string
+        damaged_objects: {type: array, items: *string, description: Unreadable objects that may hold further records of this page.}
+        unconfirmed_nodes: {type: array, items: *string, description: Nodes that did not confirm the upload of their latest records.}
     AgentTokenList:
       type: object
       properties:

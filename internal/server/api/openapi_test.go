@@ -94,6 +94,7 @@ func TestOpenAPISchemasHaveExactlyTheFieldsOfTheWireTypes(t *testing.T) {
 		adminapi.RevokeResult{}, adminapi.NodeList{}, adminapi.DrainResult{}, adminapi.AcceptLossResult{}, adminapi.Fleet{}, adminapi.Operation{},
 		adminapi.RevertRequest{}, adminapi.RevertResult{}, adminapi.RestoreTableRequest{}, adminapi.RestoreTableResult{},
 		adminapi.CutoverRequest{}, adminapi.CutoverResult{}, adminapi.AgentTokenRequest{}, adminapi.AgentTokenList{},
+		adminapi.StaffTokenRequest{}, adminapi.StaffTokenList{}, adminapi.StaffRevokeRequest{}, adminapi.Caller{}, adminapi.AuditPage{},
 		adminapi.PurgeRequest{}, adminapi.PurgeResult{}, adminapi.RemoveNodeRequest{}, adminapi.RemoveNodeResult{}, adminapi.CommitList{}, adminapi.DiffPage{},
 	} {
 		wireType := reflect.TypeOf(value)

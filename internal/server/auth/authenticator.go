@@ -2,6 +2,7 @@
 package auth
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"crypto/subtle"
 	"errors"
@@ -33,6 +34,7 @@ type claims struct {
 	Share     string          `json:"share,omitempty"`
 	ShareID   chain.TenantID  `json:"share_id,omitzero"`
 	Ancestors []Ancestor      `json:"ancestors,omitempty"`
+	Holder    Holder          `json:"holder,omitzero"`
 }
 
 // Authenticator verifies the admin token, the cluster secret and tenant tokens.
@@ -85,7 +87,8 @@ func (a *Authenticator) Authenticate(token string) (Identity, error) {
 		a.verified.Add(tokenDigest, identity)
 	}
 	if identity.ExpiresAt != nil && !a.clock.Now().AsTime().Before(*identity.ExpiresAt) {
-		return Identity{}, failure.Errorf(failure.Unauthorized, "token %s expired at %s", identity.TokenID, identity.ExpiresAt.Format(time.RFC3339))
+		return Identity{}, failure.Errorf(failure.Unauthorized, "token %s expired at %s",
+			cmp.Or(identity.TokenID, identity.Holder.TokenID), identity.ExpiresAt.Format(time.RFC3339))
 	}
 	return identity, nil
 }
@@ -110,8 +113,11 @@ func (a *Authenticator) ParseToken(token string) (Identity, error) {
 func (c claims) getIdentity() Identity {
 	identity := Identity{TokenID: c.ID, Grant: Grant{
 		Tenant: c.Tenant, TenantName: c.Subject, Access: c.Access, Epoch: c.Epoch, ShareName: c.Share, ShareID: c.ShareID,
-		Ancestors: c.Ancestors,
+		Ancestors: c.Ancestors, Holder: c.Holder,
 	}}
+	if identity.IsStaff() {
+		identity.Admin, identity.TokenID, identity.Holder.TokenID = true, "", c.ID
+	}
 	if c.ExpiresAt != nil {
 		identity.ExpiresAt = new(c.ExpiresAt.UTC())
 	}
@@ -122,7 +128,7 @@ func (c claims) getIdentity() Identity {
 func (a *Authenticator) IssueToken(grant Grant) (adminapi.Token, error) {
 	payload := claims{
 		RegisteredClaims: jwt.RegisteredClaims{Issuer: issuer, Subject: grant.TenantName, ID: newTokenID(grant.Tenant)},
-		Tenant:           grant.Tenant, Access: grant.Access, Epoch: grant.Epoch, Ancestors: grant.Ancestors,
+		Tenant:           grant.Tenant, Access: grant.Access, Epoch: grant.Epoch, Ancestors: grant.Ancestors, Holder: grant.Holder,
 	}
 	if grant.ShareName != grant.TenantName {
 		payload.Share = grant.ShareName

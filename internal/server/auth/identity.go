@@ -32,10 +32,13 @@ type Grant struct {
 	ShareID   chain.TenantID
 	// Ancestors is empty if an administrator has issued the token.
 	Ancestors []Ancestor
+	// Holder is zero unless the token is a staff token, or was obtained through one.
+	Holder Holder
 }
 
-// Identity is an authenticated caller: an administrator, or the holder of a tenant token.
+// Identity is an authenticated caller: an administrator, or the holder of a tenant or agent token.
 type Identity struct {
+	// Admin is set for the admin token and for a staff token of any role, which are limited to no tenant. They have no TokenID.
 	Admin   bool
 	TokenID string
 	Grant
@@ -43,8 +46,11 @@ type Identity struct {
 
 // String names the caller in the audit log.
 func (i Identity) String() string {
-	if i.Admin {
-		return "admin"
+	switch {
+	case i.IsStaff():
+		return "staff:" + i.Holder.TokenID
+	case i.Admin:
+		return AdminActor
 	}
 	return "token:" + i.TokenID
 }

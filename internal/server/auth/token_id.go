@@ -37,10 +37,10 @@ func ValidateTokenID(tenant chain.TenantID, tokenID string) error {
 	return failure.Errorf(failure.InvalidRequest, "id is not a token id of %s, so nothing was revoked", DescribeHolder(tenant))
 }
 
-// DescribeHolder names tenant in a message about its tokens. Those of the zero tenant are agent tokens.
+// DescribeHolder names tenant in a message about its tokens. Those of the zero tenant are agent and staff tokens.
 func DescribeHolder(tenant chain.TenantID) string {
 	if tenant == (chain.TenantID{}) {
-		return "an agent"
+		return "an agent or of staff"
 	}
 	return "this tenant"
 }

@@ -27,9 +27,10 @@ const (
 //go:embed web/index.html web/icon.svg web/css/*.css web/js/*.js
 var webFiles embed.FS
 
-// forwardedRoutes holds the calls of the admin API that a session may make.
+// forwardedRoutes holds the calls of the admin API that a session may make, as far as its token's role allows.
 var forwardedRoutes = []string{
 	"GET /healthz",
+	"GET /v1/caller",
 	"GET /v1/fleet",
 	"GET /v1/nodes",
 	"GET /v1/operations/{id}",
@@ -59,7 +60,7 @@ type Options struct {
 
 // NewHandler returns the handler of every path under Path.
 func NewHandler(options Options) http.Handler {
-	sessions := newSessionManager(options.AdminToken, options.ClusterSecret)
+	sessions := newSessionManager(options)
 	forward := newForwarder(options)
 	files, _ := fs.Sub(webFiles, "web") // Fails only for an invalid path.
 
@@ -83,7 +84,7 @@ func NewHandler(options Options) http.Handler {
 func newForwarder(options Options) http.Handler {
 	return http.StripPrefix(apiPrefix, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		forwarded := request.Clone(request.Context())
-		forwarded.Header = http.Header{"Authorization": {"Bearer " + options.AdminToken}}
+		forwarded.Header = http.Header{"Authorization": {"Bearer " + getSessionToken(request)}}
 		for _, name := range []string{"Content-Type", "Prefer"} {
 			forwarded.Header[name] = request.Header[name]
 		}

@@ -25,7 +25,7 @@ func sendRequest(method, path, body string, header http.Header) (response *http.
 }
 
 func newSessionHeader(t *testing.T, token string, lifetime time.Duration) http.Header {
-	session, err := newSessionManager(token, clusterSecret).signSession(time.Now().Add(lifetime))
+	session, err := newSessionManager(Options{AdminToken: token, ClusterSecret: clusterSecret}).signSession("", time.Now().Add(lifetime))
 	require.NoError(t, err)
 	return http.Header{"Cookie": {sessionCookieName + "=" + session}}
 }

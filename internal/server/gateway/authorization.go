@@ -28,7 +28,10 @@ func (c *Call) admitToTenant(tenant Tenant) error {
 		return nil
 	}
 	if c.isAddressedByID() {
-		return c.ConfirmOwnership(tenant) // AdmitRequest would refuse a tenant that has lost its name.
+		// This confirms the ownership. AdmitRequest would refuse a tenant that has lost its name.
+		status, err := tenant.GetStatus(c.GetContext())
+		c.resolvedName = status.Name
+		return err
 	}
 	if err := tenant.AdmitRequest(c.GetContext()); err != nil {
 		return err

@@ -41,6 +41,8 @@ type Call struct {
 	Endpoint *Endpoint
 	// TenantName is the name in the path, if the route has one.
 	TenantName string
+	// resolvedName is the name of the tenant whose id TenantName has.
+	resolvedName string
 	// PointText is what follows NAME@ in the path of a SQL route, or nil.
 	PointText *string
 	Credentials

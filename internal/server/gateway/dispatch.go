@@ -78,7 +78,7 @@ func (g *Gateway) serveCall(c *Call) error {
 	return c.Endpoint.Serve(c)
 }
 
-// AuthenticateCall sets the credentials of c, and checks them against the access of its endpoint.
+// AuthenticateCall sets the credentials of c, and checks them against the access and role of its endpoint.
 func (g *Gateway) AuthenticateCall(c *Call) (err error) {
 	if secret := c.Request.Header.Get(peer.SecretHeader); secret != "" {
 		if !g.Authenticator.IsClusterSecret(secret) {
@@ -95,8 +95,16 @@ func (g *Gateway) AuthenticateCall(c *Call) (err error) {
 	if c.Identity, err = g.Authenticator.Authenticate(c.Token); err != nil {
 		return err
 	}
-	if err = c.Identity.CheckAccess(c.TenantName, c.Endpoint.Access); err == nil && c.Identity.IsAgent() {
-		err = g.CheckAgentToken(c.GetContext(), c.Identity.TokenID)
+	if err = c.Identity.CheckAccess(c.TenantName, c.Endpoint.Access); err != nil {
+		return err
+	}
+	if id := c.Identity.GetListedID(); id != "" {
+		if err = g.CheckListedToken(c.GetContext(), id); err != nil {
+			return err
+		}
+	}
+	if err = c.Identity.CheckRole(c.Endpoint.Role); err != nil {
+		g.AuditLog.recordRefusal(c, err)
 	}
 	return err
 }

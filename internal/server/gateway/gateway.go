@@ -5,7 +5,6 @@ package gateway
 import (
 	"context"
 	"net/http"
-	"path/filepath"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/clock"
@@ -13,6 +12,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/task"
 	"bilberry.dev/bilberry/internal/base/timeslice"
 	"bilberry.dev/bilberry/internal/base/vfs"
+	"bilberry.dev/bilberry/internal/control/audit"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/server/auth"
@@ -24,8 +24,10 @@ type Options struct {
 	Config config.Config
 	// Clock decides when tokens expire.
 	Clock clock.Clock
-	// FS holds the audit log. The default is vfs.OS.
+	// FS holds the data directory. The default is vfs.OS.
 	FS vfs.FS
+	// Audit takes the records of calls.
+	Audit *audit.Log
 	// Resources provides the memory and connections of requests.
 	Resources resource.Account
 	// Scheduler, if not nil, shares the cores between large request bodies and SQL.
@@ -59,8 +61,8 @@ type Gateway struct {
 	Hijacked *task.Group
 	// Lifetime ends when the Gateway is closed.
 	Lifetime context.Context
-	// CheckAgentToken refuses the id of a revoked agent token. It is set before a route with that access is served.
-	CheckAgentToken func(ctx context.Context, id string) error
+	// CheckListedToken refuses the id of a revoked agent or staff token. It is set before a route is served.
+	CheckListedToken func(ctx context.Context, id string) error
 
 	endLifetime     context.CancelFunc
 	mux             *http.ServeMux
@@ -82,13 +84,13 @@ func New(options Options) *Gateway {
 			AbandonTimeout: settings.SuspectTimeout + min(settings.FailoverTimeout, transferTimeout),
 		},
 		Limits:       newLimits(settings, options.Resources, options.Scheduler),
-		AuditLog:     AuditLog{files: options.FS, path: filepath.Join(settings.DataDir, "audit.log"), node: settings.NodeID},
 		RouteTimeout: defaultRouteTimeout,
 		Running:      newRunningCalls(),
 		mux:          http.NewServeMux(),
 		tokenChecks:  newTokenChecks(),
 	}
 	g.Lifetime, g.endLifetime = context.WithCancel(context.Background())
+	g.AuditLog = AuditLog{Log: options.Audit, lifetime: g.Lifetime, refusalRates: NewRateTable[string](auditedRefusalRate, auditedRefusalBurst)}
 	g.Hijacked = task.NewGroup(g.Lifetime)
 	g.root = allowOrigins(settings.CORSAllowedOrigins, g.mux)
 	g.RegisterEndpoint(Endpoint{Pattern: "/", Name: "unknown", Public: true, Serve: g.serveUnknownRoute})

@@ -34,7 +34,9 @@ func (a *ReadAuditor) RecordRead(c *Call, details AuditDetails) error {
 	if err := a.gateway.Limits.CheckAuditRate(c); err != nil {
 		return err
 	}
-	a.gateway.AuditLog.WriteRecord(c, "ok", details)
+	if err := a.gateway.AuditLog.WriteRecord(c, OutcomeOK, details); err != nil {
+		return err
+	}
 	a.recordTimes.Add(read, time.Now())
 	return nil
 }

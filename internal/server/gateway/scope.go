@@ -9,7 +9,7 @@ import (
 	"bilberry.dev/bilberry/internal/server/auth"
 )
 
-// Scope is whose limits a call counts against. The administrator's calls, and those of read-only tokens, have scopes
+// Scope is whose limits a call counts against. The administrator's calls, and those of staff and of read-only tokens, have scopes
 // of their own, so that no token can lock the administrator out, and no reader the writers.
 type Scope struct {
 	// Name is that of a tenant, or "" for an administrator's call that addresses none.
@@ -22,6 +22,9 @@ type Scope struct {
 // SelectScope returns the scope of a call to tenantName. A token's requests count against
 // its own share whatever they address, and so do those of the forks that it made.
 func SelectScope(identity auth.Identity, tenantName string) Scope {
+	if identity.IsStaff() {
+		return Scope{Name: "staff:" + tenantName, IsReadOnly: identity.IsReadOnly()}
+	}
 	if identity.TokenID == "" {
 		return Scope{Name: tenantName}
 	}

@@ -57,6 +57,8 @@ type Target struct {
 	OpenSession func(ctx context.Context) (*engine.Session, error)
 	// AdmitToSession, if not nil, may refuse a request once it has a session, new or resumed.
 	AdmitToSession func() error
+	// AdmitStatements, if not nil, does the same given the text of each statement that the request may run.
+	AdmitStatements func(statements []string) error
 	// Delivery and TenantName are those of a request over HTTP.
 	Delivery   Delivery
 	TenantName string
@@ -134,6 +136,9 @@ func (s *Server) serveDecoded(
 	current.applyMark(ctx, mark, body)
 	if target.AdmitToSession != nil {
 		rejection = cmp.Or(rejection, target.AdmitToSession())
+	}
+	if target.AdmitStatements != nil && rejection == nil {
+		rejection = target.AdmitStatements(body.listStatements(&current.sqlStore))
 	}
 	output := newEncoder(s.options.MaxResponseBytes, format.IsCursor, target.Memory, body.resultCount*resultBytes)
 	defer output.release()

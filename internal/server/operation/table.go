@@ -53,9 +53,9 @@ func (o *operation) setOutcome(result json.RawMessage, err *failure.Error) {
 	close(o.done)
 }
 
-// isVisibleTo admits administrators and the creating token, which may since have been revoked.
+// isVisibleTo admits the creating token, which may since have been revoked, and the roles that read rows, which a result may have.
 func (o *operation) isVisibleTo(identity auth.Identity) bool {
-	return identity.Admin || !o.creator.Admin && identity.TokenID == o.creator.TokenID
+	return identity.GetRole().Includes(adminapi.RoleSupport) || identity.String() == o.creator.String()
 }
 
 // operationTable holds the running operations of a node and the most recently finished ones.

@@ -41,7 +41,9 @@ func (h *Handler) bindPoint(c *gateway.Call, tenant Tenant, target *hrana.Target
 	pointID := sha256.Sum256(append(target.Tenant[:], point.String()...))
 	target.ReadOnly, target.Tenant, target.Ownership = true, chain.TenantID(pointID[:]), nil
 	target.OpenSession = func(ctx context.Context) (*engine.Session, error) { return tenant.OpenPastSession(ctx, point) }
-	target.AdmitToSession = func() error { return h.auditPastAccess(c, tenant, point) }
+	if !h.isAudited(c) {
+		target.AdmitToSession = func() error { return h.auditPastAccess(c, tenant, point) }
+	}
 	return nil
 }
 

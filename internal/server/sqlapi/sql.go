@@ -4,7 +4,6 @@ import (
 	"context"
 	"net/http"
 
-	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/server/gateway"
 	"bilberry.dev/bilberry/internal/server/hrana"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
@@ -15,7 +14,7 @@ func (h *Handler) serveSQL(c *gateway.Call, tenant Tenant, serve func(context.Co
 	if c.OnlyAuthorizes {
 		return h.answerAuthorization(c, tenant)
 	}
-	readOnly := c.Identity.Access == adminapi.AccessReadOnly
+	readOnly := c.Identity.IsReadOnly()
 	if err := h.gateway.Limits.CheckRate(tenant.GetShare().Tenant, readOnly); err != nil {
 		return err
 	}
@@ -38,6 +37,9 @@ func (h *Handler) serveSQL(c *gateway.Call, tenant Tenant, serve func(context.Co
 			}
 			return session, err
 		},
+	}
+	if h.isAudited(c) {
+		target.AdmitStatements = func(statements []string) error { return h.auditStatements(c, tenant, statements) }
 	}
 	if c.PointText != nil {
 		if err := h.bindPoint(c, tenant, &target); err != nil {

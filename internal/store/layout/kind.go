@@ -62,6 +62,8 @@ const (
 	DeleteWithSource
 	// DeleteLeftover needs a recovery to have left the object, and the horizon of every tenant in it to have passed that.
 	DeleteLeftover
+	// DeleteMergedOrExpired needs a confirmed object of a higher level to have every record, or the last one to be past its retention.
+	DeleteMergedOrExpired
 )
 
 // AllowsDeletion reports whether rule, a single one, is enough to delete an object of k.

@@ -32,6 +32,7 @@ var (
 	AgentTokens       = &Kind{"agent_tokens", "agent-tokens", "BBAG", Register, CopyEvidence, DeleteNever, nil}
 	MirrorPurgeNotice = &Kind{"purge_notice", "purges/*", "", Immutable, CopyEvidence, DeleteAged, nil}
 	NodePurgeNotice   = &Kind{"purge_notice", "node-purges/*/*", "", Immutable, CopyEvidence, DeleteAnytime, nil}
+	AuditObject       = &Kind{"audit_object", "audit/*/*", "BBAU", Immutable, CopyData, DeleteMergedOrExpired, nil}
 	StopMarker        = &Kind{"stop_marker", "writer-stops/*", "", Replaceable, CopyEvidence, DeleteWithCluster, nil}
 	MoveMarker        = &Kind{"move_marker", "store-moves/*/*", "", Replaceable, NotCopied, DeleteWithCluster, nil}
 	MirrorBranch      = &Kind{"mirror_branch", "mirror-branches/*/*", "BBRG", Immutable, CopyData, DeleteUnreferenced | DeleteWithTenant, nil}
@@ -49,5 +50,5 @@ var Kinds = []*Kind{
 	TimeFallback, TimeWitness, FallbackBound, VersionBound, ManifestWitness, OwnershipMarker, AbandonmentMarker,
 	CollectionMarker, NameBinding, FormerName, NameMarker, NameHolder, ReservedName, ForkEntry,
 	NodeRecord, Attempt, StopMarker, MoveMarker, MirrorBranch, MirrorIndex, MirrorData, ClusterRecord, ClusterAnchor, Probe,
-	MirrorPurgeNotice, NodePurgeNotice, RecoveryLeftovers, DormantEntry, Watermarks, SourceCopy, AgentTokens,
+	MirrorPurgeNotice, NodePurgeNotice, RecoveryLeftovers, DormantEntry, Watermarks, SourceCopy, AgentTokens, AuditObject,
 }

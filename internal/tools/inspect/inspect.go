@@ -18,14 +18,15 @@ import (
 	"bilberry.dev/bilberry/internal/format/mirrorindex"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/format/segment"
-	"bilberry.dev/bilberry/internal/store/agenttoken"
 	"bilberry.dev/bilberry/internal/store/attempt"
+	"bilberry.dev/bilberry/internal/store/auditstore"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/layout"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/register"
 	"bilberry.dev/bilberry/internal/store/snapshot"
 	"bilberry.dev/bilberry/internal/store/timerecord"
+	"bilberry.dev/bilberry/internal/store/tokenlist"
 	"bilberry.dev/bilberry/internal/store/watermark"
 )
 
@@ -75,7 +76,8 @@ var decoders = map[string]decodeFunc{
 	"BBRL": decodeWith(catalog.DecodeLeftovers),
 	"BBAT": decodeWith(attempt.DecodeRecord),
 	"BBWM": decodeWith(watermark.Decode),
-	"BBAG": decodeWith(agenttoken.Decode),
+	"BBAG": decodeWith(tokenlist.Decode),
+	"BBAU": decodeWith(auditstore.Decode),
 	"":     decodeWith(decodeJSON),
 }
 

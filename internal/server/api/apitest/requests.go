@@ -64,6 +64,7 @@ func BuildSampleRequest(route gateway.Endpoint, tenant, operationID string) (tar
 		"pipeline_v2": SelectPipeline, "pipeline_v3": SelectPipeline, "cursor_v3": `{"batch":{"steps":[]}}`,
 		"fork": `{"name":"sample-fork"}`, "move": `{"node":"node-1"}`, "create_token": `{"access":"owner"}`,
 		"revoke_tokens": `{"all":true}`, "update_settings": `{"retention":"1h"}`, "accept_loss": `{"confirm":"node-1"}`,
+		"create_staff_token": `{"name":"sample","role":"viewer"}`, "revoke_staff_tokens": `{"all":true}`,
 		"revert": `{"txid":1}`, "restore_table": `{"table":"t"}`,
 		"purge": `{"dry_run":true}`, "remove_node": `{"confirm":"node-1"}`, "create_mark": `{"name":"sample"}`,
 	}

@@ -21,7 +21,7 @@ import { formatTime } from "./zone.js";
  */
 export function createActions(tenant, signal, onFinished) {
   const outcome = createElement("div", { id: "outcome", class: "stack", tabindex: "-1", "aria-live": "polite" });
-  const verifyButton = createButton("Verify backup now", { id: "verify", class: "small" }, () => runExclusively(() => runOperation("verify")));
+  const verifyButton = createButton("Verify backup now", { id: "verify", class: "small needs-support" }, () => runExclusively(() => runOperation("verify")));
   const choices = [
     { id: "fork", label: "Fork to a new tenant…", run: forkCommit, help: "A separate copy. The live database does not change." },
     { id: "download", label: "Download SQLite file", run: downloadCommit, help: "A verified file to send to the customer." },
@@ -192,7 +192,7 @@ export function createActions(tenant, signal, onFinished) {
 
   updateButtons();
   return {
-    element: createElement("div", "actions", ...choiceElements),
+    element: createElement("div", "actions needs-support", ...choiceElements),
     outcome,
     verifyButton,
     undo,

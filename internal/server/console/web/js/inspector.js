@@ -28,6 +28,7 @@ export function createInspector(tenant, pageSignal, undo) {
   const body = createElement("div", "stack");
   const element = createCard(title, createElement("div", "row", ...buttons.values()), body);
   element.id = "inspector";
+  element.classList.add("needs-support");
   /** @type {Receipt | undefined} */
   let selectedCommit;
   /** @type {InspectorTab | undefined} */
@@ -51,9 +52,9 @@ export function createInspector(tenant, pageSignal, undo) {
       selectedCommit = commit;
       showTab(openTab);
     },
-    /** Reports whether a commit is selected. */
+    /** Reports whether a commit is selected, and the role may read its rows. */
     revealChanges() {
-      if (!selectedCommit) return false;
+      if (!selectedCommit || !element.checkVisibility()) return false;
       if (openTab !== changes) showTab(changes);
       buttons.get(changes)?.focus({ preventScroll: true });
       element.scrollIntoView({ block: "start" });

@@ -1,4 +1,4 @@
-// The form that exchanges the admin token for a session.
+// The form that exchanges a staff token or the admin token for a session.
 import { callApi } from "./api.js";
 import { createErrorNotice } from "./components.js";
 import { createElement, setChildren } from "./dom.js";
@@ -9,9 +9,9 @@ export function createLoginForm(brand, onSignedIn) {
   const errorSlot = createElement("div", "stack");
   const form = createElement("form", "card login",
     brand, createElement("h1", {}, "Sign in to the console"),
-    createElement("div", "stack compact", createElement("label", { for: "token" }, "Admin token"), input),
+    createElement("div", "stack compact", createElement("label", { for: "token" }, "Token"), input),
     errorSlot, createElement("button", "primary", "Sign in"),
-    createElement("p", "muted", "Use the cluster’s admin_token setting. A development cluster has it in .bilberry/cluster.json."));
+    createElement("p", "muted", "Use your staff token, or the cluster’s admin_token. A development cluster has that in .bilberry/cluster.json."));
   form.addEventListener("submit", (event) => {
     event.preventDefault();
     callApi("session", { method: "POST", body: { token: input.value.trim() } }).then(onSignedIn, (error) => {

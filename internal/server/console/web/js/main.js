@@ -1,6 +1,7 @@
 // The page frame, and routing by the URL fragment.
 import { callApi, hasErrorCode } from "./api.js";
 import { clearBulkOutcome } from "./bulk_actions.js";
+import { callerElement, loadCaller } from "./caller.js";
 import { createButton, createErrorNotice } from "./components.js";
 import { createElement, setChildren } from "./dom.js";
 import { createFleetPage } from "./fleet_page.js";
@@ -14,7 +15,7 @@ import { createZoneField } from "./zone.js";
 const main = createElement("main", { tabindex: "-1" });
 const header = createElement("header", { hidden: "" },
   createBrand(), createElement("nav", {}, createElement("a", { href: "#" }, "Fleet"), createElement("a", { href: "#tenants" }, "Tenants")),
-  createSearch(), createZoneField(), createButton("Sign out", { id: "sign-out" }, signOut));
+  createSearch(), createZoneField(), callerElement, createButton("Sign out", { id: "sign-out" }, signOut));
 let pageController = new AbortController();
 
 function createBrand() {
@@ -40,8 +41,15 @@ function showRoute() {
   showPage(name || "Fleet", true, (signal) => (name ? createTenantPage(name, route.get("id"), signal) : createFleetPage(signal)));
 }
 
+function showSession() {
+  // Without an answer the page offers everything, and reports what the node refuses.
+  loadCaller().then(showRoute, (error) => hasErrorCode(error, "unauthorized") || showRoute());
+}
+
 function showLogin() {
-  showPage("Sign in", false, () => createLoginForm(createBrand(), showRoute));
+  delete document.body.dataset.role;
+  setChildren(callerElement);
+  showPage("Sign in", false, () => createLoginForm(createBrand(), showSession));
 }
 
 function signOut() {
@@ -53,4 +61,4 @@ function signOut() {
 document.body.append(header, main);
 addEventListener("hashchange", showRoute);
 addEventListener("sessionend", showLogin);
-callApi("session").then(showRoute, (error) => hasErrorCode(error, "unauthorized") || showRoute());
+showSession();

@@ -19,6 +19,6 @@ export function createMarkTable(tenant, marks, onSelect, onDelete) {
     { title: "Committed", render: (mark) => formatTime(mark.receipt.timestamp) },
     { title: "Expires", render: (mark) => (mark.expires_at ? formatTime(mark.expires_at) : "Never") },
     { title: "Actions", render: (mark) => tenant.address === tenant.name &&
-      createButton("Delete…", { class: "small delete-mark", "aria-label": `Delete the mark ${mark.name}` }, () => onDelete(mark)) },
+      createButton("Delete…", { class: "small delete-mark needs-admin", "aria-label": `Delete the mark ${mark.name}` }, () => onDelete(mark)) },
   ]);
 }

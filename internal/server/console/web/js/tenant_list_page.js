@@ -23,7 +23,7 @@ function createSelection() {
   const selected = new Map(JSON.parse(sessionStorage.getItem(selectionKey) ?? "[]"));
   const actions = createBulkActions(() => [...selected.values()]);
   const count = createElement("strong", { "aria-live": "polite" });
-  const controls = createElement("div", { id: "selection", class: "row" },
+  const controls = createElement("div", { id: "selection", class: "row needs-support" },
     count, ...actions.buttons, createButton("Clear", { id: "clear-selection", class: "small" }, () => setSelected([...selected.values()], false)));
   /** @type {Map<HTMLInputElement, TenantReference[]>} */
   const checkboxes = new Map();
@@ -48,6 +48,7 @@ function createSelection() {
   function createSelector(label, listed) {
     const checkbox = createCheckbox(), tenants = listed.map(({ name, id }) => ({ name, id, address: name }));
     checkbox.ariaLabel = label;
+    checkbox.classList.add("needs-support");
     checkbox.addEventListener("change", () => setSelected(tenants, checkbox.checked));
     checkboxes.set(checkbox, tenants);
     return checkbox;

@@ -1,5 +1,5 @@
-// Package agenttoken keeps the list of a cluster's agent tokens. A token is valid only while the list has its id.
-package agenttoken
+// Package tokenlist keeps the list of a cluster's agent and staff tokens. A token is valid only while the list has its id.
+package tokenlist
 
 import (
 	"bytes"
@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"time"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
@@ -18,10 +19,23 @@ import (
 // MaxTokenCount bounds the size of the list.
 const MaxTokenCount = 5000
 
-var listFormat = chain.Format{Name: "agent token list", Magic: "BBAG", Version: 1}
+var listFormat = chain.Format{Name: "token list", Magic: "BBAG", Version: 1}
+
+// Entry describes a token without its secret. A staff token has Name and Role, and an agent token NamePrefix.
+type Entry struct {
+	ID         string        `json:"id"`
+	NamePrefix string        `json:"name_prefix"`
+	Name       string        `json:"name,omitempty"`
+	Role       adminapi.Role `json:"role,omitempty"`
+	CreatedAt  time.Time     `json:"created_at"`
+	ExpiresAt  *time.Time    `json:"expires_at"`
+}
+
+// IsStaff is false for an agent token.
+func (e Entry) IsStaff() bool { return e.Role != "" }
 
 // Decode parses a stored list. It refuses an unknown field, which may restrict a token.
-func Decode(data []byte) (tokens []adminapi.AgentToken, _ error) {
+func Decode(data []byte) (tokens []Entry, _ error) {
 	body, err := listFormat.DecodeEnvelope(data)
 	if err != nil {
 		return nil, err
@@ -35,7 +49,7 @@ func Decode(data []byte) (tokens []adminapi.AgentToken, _ error) {
 }
 
 // Read returns the tokens, oldest first.
-func Read(ctx context.Context, store objectstore.Store) ([]adminapi.AgentToken, error) {
+func Read(ctx context.Context, store objectstore.Store) ([]Entry, error) {
 	value, err := register.Read(ctx, store, layout.AgentTokens.FormatKey())
 	if errors.Is(err, objectstore.ErrNotFound) {
 		return nil, nil
@@ -46,11 +60,11 @@ func Read(ctx context.Context, store objectstore.Store) ([]adminapi.AgentToken, 
 }
 
 // Update replaces the list by the result of change, which may run more than once. A lost list counts as empty.
-func Update(ctx context.Context, store objectstore.Store, change func([]adminapi.AgentToken) ([]adminapi.AgentToken, error)) error {
+func Update(ctx context.Context, store objectstore.Store, change func([]Entry) ([]Entry, error)) error {
 	const maxAttemptCount = 16
 	key := layout.AgentTokens.FormatKey()
 	for attempt := 1; ; attempt++ {
-		var tokens []adminapi.AgentToken
+		var tokens []Entry
 		stored, err := register.IgnoreLoss(register.Heal(ctx, store, key))
 		if err == nil && len(stored.Data) > 0 {
 			tokens, err = Decode(stored.Data)

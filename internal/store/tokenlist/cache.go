@@ -1,4 +1,4 @@
-package agenttoken
+package tokenlist
 
 import (
 	"context"
@@ -7,14 +7,17 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
-	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/task"
 )
 
 const (
 	// LeaseDuration is how long a node accepts a token after the start of a read that listed it.
 	// A revocation waits that long. Only a node that cannot read the list accepts the token for longer.
 	LeaseDuration = 5 * time.Second
+	// IdleInterval is the time between two reads of a list that no request needs. It bounds
+	// the age of the list with which a node that has missed a revocation enters a store outage.
+	IdleInterval = time.Minute
 	// renewalAge starts the next read early enough that no request waits for it.
 	renewalAge  = LeaseDuration - time.Second
 	readTimeout = 3 * time.Second
@@ -23,7 +26,7 @@ const (
 // Cache checks tokens against a recent copy of the list. It is safe for concurrent use.
 type Cache struct {
 	// ReadList is Read. It must end with the Cache's user.
-	ReadList func(timeout time.Duration) ([]adminapi.AgentToken, error)
+	ReadList func(timeout time.Duration) ([]Entry, error)
 
 	reads singleflight.Group
 	mutex sync.Mutex
@@ -33,6 +36,7 @@ type Cache struct {
 	isFailing bool
 }
 
+// renewList returns the start time of its read.
 func (c *Cache) renewList() (any, error) {
 	startTime := time.Now()
 	tokens, err := c.ReadList(readTimeout)
@@ -44,7 +48,33 @@ func (c *Cache) renewList() (any, error) {
 			c.ids[token.ID] = true
 		}
 	}
-	return nil, err
+	return startTime, err
+}
+
+// Renew returns the result of a read that starts after the call.
+func (c *Cache) Renew(ctx context.Context) error {
+	for callTime := time.Now(); ; {
+		select {
+		case result := <-c.reads.DoChan("", c.renewList):
+			if startTime, _ := result.Val.(time.Time); !startTime.Before(callTime) {
+				return result.Err
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// RenewWhileIdle keeps a list that has tokens from getting older than IdleInterval, until ctx ends.
+func (c *Cache) RenewWhileIdle(ctx context.Context) {
+	for range task.Repeat(ctx, "token list renewal", IdleInterval) {
+		c.mutex.Lock()
+		hasTokens := len(c.ids) > 0
+		c.mutex.Unlock()
+		if hasTokens {
+			_ = c.Renew(ctx) // The next interval or request repeats it.
+		}
+	}
 }
 
 // CheckToken refuses the token id unless it is listed.
@@ -66,10 +96,10 @@ func (c *Cache) CheckToken(ctx context.Context, id string) error {
 		select {
 		case result := <-finished:
 			if result.Err != nil && !isListed {
-				return failure.Errorf(failure.Unavailable, "read the list of agent tokens: %s", result.Err.Error())
+				return failure.Errorf(failure.Unavailable, "read the list of agent and staff tokens: %s", result.Err.Error())
 			}
 		case <-ctx.Done():
-			return failure.Errorf(failure.Unavailable, "read the list of agent tokens: %w", ctx.Err())
+			return failure.Errorf(failure.Unavailable, "read the list of agent and staff tokens: %w", ctx.Err())
 		}
 	}
 }

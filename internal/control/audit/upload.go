@@ -1,0 +1,130 @@
+package audit
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/parallel"
+	"bilberry.dev/bilberry/internal/base/task"
+	"bilberry.dev/bilberry/internal/control/cluster"
+	"bilberry.dev/bilberry/internal/store/auditstore"
+)
+
+const (
+	// uploadDelay precedes each upload, and uploadPause follows it.
+	uploadDelay = time.Second
+	uploadPause = 4 * time.Second
+	// flushTimeout bounds the uploads before a query, and that of a stop.
+	flushTimeout   = 5 * time.Second
+	mergeInterval  = time.Minute
+	expiryInterval = time.Hour
+)
+
+// flushSpool returns nil once the store has every record that was spooled before the call.
+func (l *Log) flushSpool(ctx context.Context) error {
+	if !l.uploadMutex.LockUnlessCancelled(ctx) {
+		return ctx.Err()
+	}
+	defer l.uploadMutex.Unlock()
+	for {
+		sealed, isLast, err := l.spool.seal()
+		if sealed == nil {
+			return err
+		}
+		if !l.Node.MayStoreRecords() {
+			return errNotUpgraded
+		}
+		lines, err := sealed.readRecords()
+		if err == nil {
+			err = l.uploadLines(ctx, lines)
+		}
+		if err == nil {
+			err = l.spool.clear(sealed)
+		}
+		if err != nil || isLast {
+			return err
+		}
+	}
+}
+
+var errNotUpgraded = failure.Errorf(failure.Conflict, "the audit log is in the store only once every node is upgraded; until then each has its audit.log")
+
+// uploadRecords runs until ctx ends. Without records it does nothing.
+func (l *Log) uploadRecords(ctx context.Context) {
+	for isFailing := false; contextutil.Sleep(ctx, uploadDelay); {
+		l.hasRecords.Reset()
+		err := l.flushSpool(ctx)
+		if err != nil && !isFailing && ctx.Err() == nil {
+			slog.Warn("audit records wait on this node's disk", "error", err)
+		}
+		if isFailing = err != nil; !contextutil.Sleep(ctx, uploadPause) || !isFailing && !contextutil.WaitForEvent(ctx, l.hasRecords) {
+			return
+		}
+	}
+}
+
+// maintainStore merges and expires the stored records while this node has the first id of those that serve.
+func (l *Log) maintainStore(ctx context.Context) {
+	var expiryTime time.Time
+	retention := l.Retention
+	precedes := func(node string) bool { return node < l.Config.NodeID && !l.Membership.IsKnownAbsent(node) }
+	for range task.Repeat(ctx, "audit merge", min(mergeInterval, retention)) {
+		if !l.Node.MayStoreRecords() || slices.ContainsFunc(l.Membership.ListActiveNodes(), precedes) {
+			continue
+		}
+		store, err := l.openStore(ctx)
+		if err == nil && time.Since(expiryTime) >= min(expiryInterval, retention) {
+			expiryTime, err = time.Now(), auditstore.DeleteExpired(ctx, store, l.Node.FindCutoff(retention))
+		}
+		if err == nil {
+			err = auditstore.Merge(ctx, store, retention)
+		}
+		if err != nil && ctx.Err() == nil {
+			slog.Warn("merging or expiring audit records failed and will be repeated", "error", err)
+		}
+	}
+}
+
+// ReadPage is auditstore.ReadPage. Before a first page, every node uploads its latest records.
+func (l *Log) ReadPage(ctx context.Context, query adminapi.AuditQuery, cursor string, limit int) (adminapi.AuditPage, error) {
+	store, err := l.openStore(ctx)
+	if err != nil {
+		return adminapi.AuditPage{}, err
+	} else if !l.Node.MayStoreRecords() {
+		return adminapi.AuditPage{}, errNotUpgraded
+	}
+	var unconfirmed []string
+	if cursor == "" {
+		unconfirmed = l.flushAllNodes(ctx)
+	}
+	page, err := auditstore.ReadPage(ctx, store, query, cursor, limit)
+	page.UnconfirmedNodes = unconfirmed
+	return page, err
+}
+
+func (l *Log) flushAllNodes(ctx context.Context) (unconfirmed []string) {
+	ctx, cancel := context.WithTimeout(ctx, flushTimeout)
+	defer cancel()
+	waitForOwn := parallel.Start(func() (struct{}, error) { return struct{}{}, l.flushSpool(ctx) })
+	unconfirmed = cluster.NotifyOtherNodes(ctx, l.Membership, l.flushMethod, struct{}{})
+	if _, err := waitForOwn(); err != nil {
+		unconfirmed = append(unconfirmed, l.Config.NodeID)
+	}
+	return slices.Sorted(slices.Values(unconfirmed))
+}
+
+// Close uploads the remaining records. If that fails, they wait for the next start.
+func (l *Log) Close() {
+	l.tasks.Close()
+	ctx, cancel := context.WithTimeout(context.Background(), flushTimeout)
+	defer cancel()
+	if err := l.flushSpool(ctx); err != nil {
+		slog.Warn("audit records stay on this node's disk until its next start", "error", err)
+	}
+	l.spool.close()
+}

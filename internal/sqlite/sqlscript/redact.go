@@ -1,0 +1,25 @@
+package sqlscript
+
+import "strings"
+
+// RedactLiterals returns sql without comments, with one space for any white space, and with ? for each string or blob.
+// It keeps a quoted text where SQLite takes that for the name of a table or another object.
+func RedactLiterals(sql string) string {
+	var redacted strings.Builder
+	var previous, beforePrevious Token
+	end := 0
+	for offset, token := range LocateTokens(sql) {
+		if offset > end && end > 0 {
+			redacted.WriteByte(' ')
+		}
+		isName := previous.Is("table", "into", "update", "join", "exists", "index", "view", "trigger", "column", "to", "pragma", ".") ||
+			previous.Is("from") && !beforePrevious.Is("distinct") || beforePrevious.Is("or") && previous.Is("rollback", "abort", "replace", "fail", "ignore")
+		if token[0] == '\'' && !isName {
+			redacted.WriteByte('?')
+		} else {
+			redacted.WriteString(string(token))
+		}
+		previous, beforePrevious, end = token, previous, offset+len(token)
+	}
+	return redacted.String()
+}
