@@ -127,7 +127,8 @@ func (s *streamSync) noteAnnouncements(announcements pack.Announcements) {
 }
 
 // copyRestrictions precedes the swap of the index, so that the target has no commit without the revocations and
-// deletions that were announced with it or before it. A tenant whose own records fail does not hold up its stream.
+// deletions that were announced with it or before it. A tenant whose own records fail holds up its stream
+// only while it may be followed and the target's manifest cannot be marked.
 func (s *streamSync) copyRestrictions(ctx context.Context) error {
 	maps.DeleteFunc(s.urgent, func(_ chain.TenantID, isUrgent bool) bool { return !isUrgent })
 	ids := slices.Collect(maps.Keys(s.urgent))
@@ -137,7 +138,7 @@ func (s *streamSync) copyRestrictions(ctx context.Context) error {
 		if err != nil && !isTransientError(err) {
 			err = tenant.markMissingPeriods(ctx)
 		}
-		if isTransientError(err) {
+		if err != nil {
 			return fmt.Errorf("copy the revocations of tenant %s: %w", id, err)
 		}
 		return ctx.Err()
@@ -154,17 +155,17 @@ func (s *tenantSync) restrictStored(ctx context.Context) (err error) {
 		if err = s.readStored(ctx); err != nil {
 			return err
 		}
-		if hasSource, err := s.readOriginal(ctx); err != nil || !hasSource {
+		var hasSource bool
+		switch hasSource, err = s.readOriginal(ctx); {
+		case err != nil:
 			return err
-		}
-		switch {
-		case !s.stored.hasState() && !s.original.Manifest.HasLaterSourceThan(&manifest.Manifest{}):
-			return nil
-		case !s.stored.hasState() && s.stored.Manifest != nil:
+		case s.stored.hasState():
+			err = s.prepareStoredManifest(ctx)
+		case s.stored.Manifest == nil, hasSource && !s.original.Manifest.HasLaterSourceThan(&manifest.Manifest{}):
+			return nil // The first copy of a followed tenant reads the source again after it has written its fence.
+		default:
 			// A running first copy may have read a manifest without an uncaptured period. This fails its swap.
 			err = s.swapManifest(ctx, s.stored.Manifest)
-		default:
-			err = s.prepareStoredManifest(ctx)
 		}
 		if !errors.Is(err, register.ErrConflict) {
 			break

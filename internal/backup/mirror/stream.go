@@ -238,6 +238,9 @@ func (s *streamSync) addManifestRanges(ctx context.Context) error {
 	return parallel.ForEach(ctx, slices.Collect(maps.Keys(s.index.Tenants)), tenantConcurrency, func(ctx context.Context, id chain.TenantID) error {
 		stored, err := catalog.ReadManifest(ctx, s.source, id)
 		if failure.IsDamage(err) {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			s.urgent[id] = true
 			return nil // The ranges of a tenant without a manifest stay in the stream.
 		} else if err != nil {
 			return fmt.Errorf("source: %w", err)

@@ -150,8 +150,15 @@ func (s *tenantSync) tryUpdate(ctx context.Context) error {
 		!s.stored.MayLackPeriods() {
 		return s.collectGarbage(ctx)
 	}
+	hadManifest := s.stored.Manifest != nil
 	if err := s.prepareStoredManifest(ctx); err != nil {
 		return err
+	}
+	if !hadManifest && s.original.Manifest.IsFollowing() {
+		// A period that was announced before the fence existed has left no trace in the target.
+		if hasSource, err := s.readOriginal(ctx); err != nil || !hasSource {
+			return err
+		}
 	}
 	next, err := s.buildNextManifest(ctx)
 	if err != nil {
