@@ -32,7 +32,9 @@ type Scenario struct {
 	// hasNoLoad makes Litestream's sync interval irrelevant.
 	hasNoLoad       bool
 	runsPerWorkload bool
-	runTrial        func(*trial, context.Context) error
+	// usesFiles sends the load to local files that an agent follows. Unless hasNoLoad is set, a trial without backup is added.
+	usesFiles bool
+	runTrial  func(*trial, context.Context) error
 }
 
 // ListScenarios returns every scenario. The first is the default.
@@ -86,6 +88,11 @@ func ListScenarios() []Scenario {
 			defaults: Parameters{StartRate: 2000, Duration: 20 * time.Second, WarmUp: 2 * time.Second}, runTrial: (*trial).runThroughput},
 		{Name: "clients", Description: "Rate and CPU time of sequential, interactive, read-heavy and saturating clients",
 			defaults: Parameters{Duration: 20 * time.Second, WarmUp: 2 * time.Second}, runTrial: (*trial).runClients},
+		{Name: "agent", Description: "Lag, CPU, the writer's latency, WAL size, requests and bytes of 50 local files, also without backup",
+			SupportsLitestream: true, NeedsOwnCluster: true, usesFiles: true, runTrial: (*trial).runAgent},
+		{Name: "agent-idle", Description: "CPU, memory and requests of an agent with 2,500 idle files",
+			NeedsOwnCluster: true, usesFiles: true, hasNoLoad: true, defaults: Parameters{TenantCount: 2500, WarmUp: time.Minute},
+			runTrial: (*trial).runIdleAgent},
 		{Name: "fleet", Description: "Skewed tenants on many nodes, with creates and forks, from one or more load generators",
 			defaults: Parameters{TenantCount: 100, SizeBytes: 60e9, ForkRate: 0.2, CreateRate: 0.1}, runTrial: (*trial).runFleet},
 	}
@@ -150,7 +157,10 @@ func (s Scenario) listTrials(options Options) (trials []*trial) {
 		}
 		variant := options
 		variant.Workload = definition.Name
-		trials = append(trials, &trial{Options: variant})
+		trials = append(trials, &trial{Options: variant, usesFiles: s.usesFiles})
+		if s.usesFiles && !s.hasNoLoad {
+			trials = append(trials, &trial{Options: variant, usesFiles: true, hasNoBackup: true})
+		}
 		for _, path := range options.LitestreamPaths {
 			trials = append(trials, &trial{Options: variant, litestreamPath: path})
 			if !s.hasNoLoad {

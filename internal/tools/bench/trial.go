@@ -14,6 +14,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/tools/bench/agent"
+	"bilberry.dev/bilberry/internal/tools/bench/application"
 	"bilberry.dev/bilberry/internal/tools/bench/litestream"
 	"bilberry.dev/bilberry/internal/tools/bench/load"
 	"bilberry.dev/bilberry/internal/tools/bench/process"
@@ -47,10 +49,14 @@ type trial struct {
 	Options
 	litestreamPath string
 	syncInterval   time.Duration
+	// usesFiles sends the load to local files, of which hasNoBackup makes no backup.
+	usesFiles, hasNoBackup bool
 
 	system system
-	// service is nil if the system is Litestream.
+	// service is nil unless the system is Bilberry, agent unless it is its agent, and files if the nodes run the SQL.
 	service *service.Service
+	agent   *agent.Server
+	files   *application.Files
 	// result is the last of results.
 	result  *Result
 	results []*Result
@@ -61,6 +67,8 @@ type trial struct {
 
 func (t *trial) getSystemName() string {
 	switch {
+	case t.hasNoBackup:
+		return "none"
 	case t.litestreamPath == "":
 		return "bilberry"
 	case t.syncInterval == 0:
@@ -101,10 +109,13 @@ func (t *trial) startSystem(ctx context.Context) (err error) {
 	}
 	switch {
 	case t.litestreamPath != "":
-		t.system, err = litestream.Start(ctx, litestream.Options{
+		server, err := litestream.Start(ctx, litestream.Options{
 			Binary: t.litestreamPath, SyncInterval: t.syncInterval, CoreCount: t.CoreCount,
 			EmulatorBinary: t.Binary, StoreProfile: t.StoreProfile, Directory: t.Directory,
 		})
+		if err == nil {
+			t.system, t.files = server, server.Files
+		}
 		return err
 	case t.Cluster != nil:
 		t.service, err = service.Connect(t.Binary, *t.Cluster)
@@ -116,6 +127,9 @@ func (t *trial) startSystem(ctx context.Context) (err error) {
 	}
 	if t.system = t.service; err == nil {
 		t.service.Transport, t.service.Entry = t.Transport, t.Entry
+	}
+	if err == nil && t.usesFiles {
+		t.useAgent()
 	}
 	return err
 }

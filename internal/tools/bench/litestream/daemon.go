@@ -17,7 +17,6 @@ import (
 
 const (
 	initialUploadTimeout = 30 * time.Minute
-	errorLogTailBytes    = 2 << 10
 	// levelZeroTimeout bounds the wait for a level-0 copy after the snapshots. Later versions upload only the snapshot.
 	levelZeroTimeout = 10 * time.Second
 )
@@ -85,8 +84,7 @@ func (s *Server) waitForUploads(ctx context.Context, isComplete func(backupState
 }
 
 func (s *Server) appendLogTail(cause error) error {
-	content, err := os.ReadFile(s.getLogPath())
-	return errors.Join(fmt.Errorf("%w; the log ends with:\n%s", cause, content[max(0, len(content)-errorLogTailBytes):]), err)
+	return process.AppendLogTail(cause, s.getLogPath())
 }
 
 // Restart starts the Litestream process, which runs until Kill or Close.

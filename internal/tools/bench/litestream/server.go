@@ -4,15 +4,14 @@ package litestream
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"sync"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/tools/bench/application"
 	"bilberry.dev/bilberry/internal/tools/bench/load"
 	"bilberry.dev/bilberry/internal/tools/devcluster"
 	"bilberry.dev/bilberry/internal/tools/emulator"
@@ -35,6 +34,8 @@ type Options struct {
 
 // Server is a set of databases, a Litestream process and an emulator.
 type Server struct {
+	Files *application.Files
+
 	options Options
 	cluster *devcluster.Cluster
 	bucket  string
@@ -58,6 +59,7 @@ func Start(ctx context.Context, options Options) (*Server, error) {
 	}
 	location, err := objectstore.ParseURL(cluster.Info.Store.URL)
 	s := &Server{options: options, cluster: cluster, bucket: location.Bucket, databases: map[string]*database{}}
+	s.Files = application.NewFiles(cluster.Directory)
 	if err = errors.Join(err, cluster.Nodes[0].Kill()); err == nil {
 		s.proxy, err = startUploadProxy(cluster.Info.Store.Endpoint, s.recordUpload)
 	}
@@ -69,9 +71,9 @@ func Start(ctx context.Context, options Options) (*Server, error) {
 
 // Close stops all processes.
 func (s *Server) Close() error {
-	err := errors.Join(s.Kill(), s.proxy.server.Close())
+	err := errors.Join(s.Kill(), s.proxy.server.Close(), s.Files.Close())
 	for _, current := range s.databases {
-		err = errors.Join(err, current.close())
+		err = errors.Join(err, current.walIndex.Close())
 	}
 	return errors.Join(err, s.cluster.Stop())
 }
@@ -100,14 +102,15 @@ func (s *Server) getDatabase(tenant string) *database {
 
 // AddTenant moves the database at path into the server and opens it.
 func (s *Server) AddTenant(_ context.Context, tenant, path string) error {
-	destination := filepath.Join(s.cluster.Directory, tenant+".sqlite")
-	if err := os.Rename(path, destination); err != nil {
+	added, err := s.Files.AddFile(tenant, path)
+	if err != nil {
 		return err
 	}
-	opened, err := openDatabase(destination)
-	if err != nil {
-		return fmt.Errorf("open %s: %w", tenant, err)
+	opened := &database{path: added.Path}
+	if opened.walIndex, err = os.Open(added.Path + "-shm"); err != nil {
+		return err
 	}
+	added.OnCommit = opened.recordCommit
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.databases[tenant] = opened
@@ -115,8 +118,8 @@ func (s *Server) AddTenant(_ context.Context, tenant, path string) error {
 }
 
 // Commit implements load.Target. The txid is the number of the commit, and unrelated to Litestream's txids.
-func (s *Server) Commit(_ context.Context, tenant string, statements []workload.Statement) (uint64, error) {
-	return s.getDatabase(tenant).commitTransaction(statements)
+func (s *Server) Commit(ctx context.Context, tenant string, statements []workload.Statement) (uint64, error) {
+	return s.Files.Commit(ctx, tenant, statements)
 }
 
 func (s *Server) recordUpload(completed upload) {
