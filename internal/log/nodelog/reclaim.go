@@ -64,7 +64,7 @@ func (l *Log) DropReleasedBefore(ctx context.Context, boundary uint64) error {
 	shippedOffset := l.shippedOffset.Load()
 	ranges, retainedBytes := l.findShippedRanges(shippedOffset)
 	wastedBytes := l.measureShippedBytes(shippedOffset) - retainedBytes
-	if shippedOffset < boundary || len(l.earlier) == 0 && l.File().Start() >= boundary || wastedBytes <= 0 {
+	if shippedOffset < boundary || len(l.earlier) == 0 && l.File().Start() >= boundary || wastedBytes <= 0 || len(ranges) == 0 {
 		return nil
 	}
 	return l.relocateAndRemove(ctx, ranges, retainedBytes)

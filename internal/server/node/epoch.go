@@ -86,6 +86,7 @@ func (n *node) startEpoch(ctx context.Context) (*runningEpoch, error) {
 	current.services.Go(current.cancelWithLeader)
 	current.Tenants = tenant.Start(current.lifetime, n.newTenantOptions(current), n.lastTenants.Load())
 	current.purges = n.startPurgeService(current)
+	current.services.Go(func() { n.rotateLogs(current) })
 	n.lastTenants.Store(current.Tenants)
 	n.binding.SetVersionSource(current.Tenants)
 	// Only a pack shows that this epoch exists if the index is rolled back, so one precedes the first request.
