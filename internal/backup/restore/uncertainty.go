@@ -10,6 +10,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/parallel"
+	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/timerecord"
@@ -112,6 +113,10 @@ func (v *view) readManifestRanges(ctx context.Context) ([]clock.UncertainRange, 
 		return v.manifest.UncertainTimes, nil
 	} else if err != nil {
 		return nil, err
+	}
+	if stored.Manifest.GetState() == manifest.Expired {
+		// The tombstone has dropped the ranges that were added since the read of v.manifest.
+		return nil, failure.Errorf(failure.PointExpired, "tenant %q has expired or was purged during the call", v.manifest.Name)
 	}
 	return clock.MergeRanges(v.manifest.UncertainTimes, stored.Manifest.UncertainTimes), nil
 }
