@@ -27,7 +27,7 @@ func ListRequiredCounts() []string {
 		"files_compared", "recoveries", "fault.triggered", "databases_checked",
 		"sparse.write", "sparse.read", "sparse.crash", "standby.promoted", "layer.merged",
 		"shared.held", "shared.released", "log.relocated", "claim.damaged_backup", "promotion.checked",
-		"mirror.recovered", "dormant.entered", "dormant.claimed",
+		"mirror.recovered", "dormant.entered", "dormant.claimed", "purge.completed",
 	}
 	for _, kind := range []history.Kind{
 		history.Write, history.Read, history.Create, history.Import, history.Export, history.Download, history.Resolve,

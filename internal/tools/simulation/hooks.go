@@ -37,6 +37,9 @@ func (r *run) beforeStoreRequest(request emulator.RequestEvent) {
 		if request.Method == http.MethodGet && (strings.Contains(key, "/segments/") || strings.Contains(key, "/snapshots/")) {
 			r.monitor.RecordRead(identifyProcess(machine), key)
 		}
+		if request.Fault == emulator.FaultStaleListing {
+			r.staleListingCount.Add(1)
+		}
 		if request.Fault != "" && request.Fault != emulator.FaultUnavailable {
 			r.trace.Printf("store", "inject %s into %s %s of %s", request.Fault, request.Method, key, request.Client)
 		}

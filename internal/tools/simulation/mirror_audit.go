@@ -144,6 +144,9 @@ func (m *mirrorRun) finishRun(isStopped bool) {
 	for _, last := range m.recorder.listStatuses() {
 		m.auditTenant(source, mirrored, last.Status)
 	}
+	for _, id := range m.completedPurges {
+		m.checkStoreLacks(mirrored, id, "the mirror has caught up with the purge of "+id.String())
+	}
 	m.checkRecovery(m.target, mirrored)
 	recovered := m.cloneTarget()
 	if m.workers.Wait(); !errors.Is(processErr, mirror.ErrEnded) {

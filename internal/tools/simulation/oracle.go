@@ -33,7 +33,9 @@ func (r *run) newOracle() *lastcopy.Oracle {
 			}
 			return disks
 		},
-		IsRetained: r.recorder.isRetained,
+		IsRetained: func(tenant chain.TenantID, txid chain.Txid) bool {
+			return !r.mayBePurged(tenant) && r.recorder.isRetained(tenant, txid)
+		},
 		Report: func(violation lastcopy.Violation) {
 			r.recorder.reportViolation("last_copy_"+string(violation.Kind), "%s", violation.Detail)
 		},

@@ -29,6 +29,7 @@ func (a actor) runRounds() (isStopped bool) {
 		a.expireEveryTenant()
 	}
 	if isRecovered {
+		a.finishPurges()
 		a.auditRecoveredCluster()
 	}
 	a.auditStore()

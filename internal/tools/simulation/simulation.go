@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 	"bilberry.dev/bilberry/internal/tools/simulation/history"
@@ -51,6 +52,11 @@ type run struct {
 	versions  recordVersions
 	monitor   *invariant.Monitor
 	faultState
+	// purgeRandom is nil unless the seed purges tenants. completedPurges is set before the final audits.
+	purgeRandom     *rand.Rand
+	completedPurges []chain.TenantID
+	// purgeCalls maps each purge that has begun and was not refused to its tenant id.
+	purgeCalls sync.Map
 
 	// tokens maps a tenant id to its token, and ledgers a database checksum to its *ledger.Ledger.
 	tokens, ledgers sync.Map
@@ -66,6 +72,7 @@ type run struct {
 	lastRequestTimes sync.Map
 	// recordStates maps the key of a record copy to its last state, and transitions to one that no event has named yet.
 	recordStates, transitions sync.Map
+	staleListingCount         atomic.Int64
 	bulkWriteCount            atomic.Int64
 	isDraining                atomic.Bool
 	nextSyncFailure           atomic.Pointer[syncFailure]
@@ -93,8 +100,9 @@ func Run(ctx context.Context, seed uint64, output io.Writer) Result {
 	r := &run{
 		lifetime: ctx, startTime: clock.Now(), clock: clock, plan: drawPlan(random), trace: events,
 		recorder: newRecorder(events, clock), schedule: &schedule{trace: events},
-		versions:   recordVersions{contents: map[string][][]byte{}},
-		faultState: faultState{images: map[*cluster.Machine][]diskImage{}},
+		purgeRandom: newPurgeRandom(seed),
+		versions:    recordVersions{contents: map[string][][]byte{}},
+		faultState:  faultState{images: map[*cluster.Machine][]diskImage{}},
 	}
 	slog.SetDefault(events.NewLogger(r.checkLogRecord, r.countLogRecord))
 	events.Printf("plan", "seed=%d %s", seed, r.plan)

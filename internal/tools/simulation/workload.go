@@ -68,8 +68,7 @@ func listOperations() []operation {
 func (a actor) startWorkload() (stop func()) {
 	ctx, cancel := context.WithCancel(a.lifetime)
 	var clients sync.WaitGroup
-	startClient := func(interval time.Duration, step func(actor)) {
-		client := a.split()
+	startClient := func(client actor, interval time.Duration, step func(actor)) {
 		clients.Go(func() {
 			for contextutil.Sleep(ctx, drawDuration(client.random, interval)) {
 				step(client)
@@ -77,12 +76,15 @@ func (a actor) startWorkload() (stop func()) {
 		})
 	}
 	for range sqlClientCount {
-		startClient(a.plan.writeInterval, actor.executeBurst)
+		startClient(a.split(), a.plan.writeInterval, actor.executeBurst)
 	}
 	for range adminClientCount {
-		startClient(a.plan.operationInterval, actor.executeOperations)
+		startClient(a.split(), a.plan.operationInterval, actor.executeOperations)
 	}
-	startClient(auditInterval, actor.auditTenant)
+	startClient(a.split(), auditInterval, actor.auditTenant)
+	if a.purgeRandom != nil {
+		startClient(actor{a.run, splitRandom(a.purgeRandom)}, purgeInterval, actor.purgeAnyTenant)
+	}
 	return func() {
 		cancel()
 		clients.Wait()

@@ -33,6 +33,7 @@ const (
 	Restore    Kind = "restore"
 	Reset      Kind = "reset"
 	Delete     Kind = "delete"
+	Purge      Kind = "purge"
 	Move       Kind = "move"
 	Snapshot   Kind = "snapshot"
 	Compact    Kind = "compact"

@@ -137,6 +137,9 @@ func (j *Judge) MayHaveExpired(id chain.TenantID, point chain.Point, now time.Ti
 	if t == nil || len(t.heads) == 0 {
 		return true
 	}
+	if j.mayBePurged(t, now) {
+		return true
+	}
 	horizon := now.Add(ClockTolerance - j.getRetention(t))
 	if mayTakeEffectBetween(j.listInterruptedCreations(t), time.Time{}, horizon) {
 		return true
@@ -208,5 +211,14 @@ func (j *Judge) mayBeFork(t *tenant) bool {
 	}
 	return slices.ContainsFunc(j.history.Calls, func(call *history.Call) bool {
 		return call.Kind == history.Fork && call.Target == t.name
+	})
+}
+
+// mayBePurged reports whether a purge that was not refused has begun by now, while t may have been deleted.
+func (j *Judge) mayBePurged(t *tenant, now time.Time) bool {
+	return slices.ContainsFunc(t.calls, func(call *history.Call) bool {
+		return call.Kind == history.Purge && call.Outcome != history.Refused && !call.Start.After(now) &&
+			(call.Outcome == history.Unknown || j.findProofOfLife(t, call) == nil) &&
+			(mayTakeEffectBetween(j.listEffectiveCalls(t, history.Delete), time.Time{}, now) || len(j.listInterruptedCreations(t)) > 0)
 	})
 }
