@@ -39,8 +39,7 @@ erases its copies when it returns. Repeat the command to finish a purge, or for 
 		result, err := cluster.PurgeTenant(ctx, arguments[0], request)
 		output := commandOutput{value: result, text: formatPurgeResult(result)}
 		if !result.IsDryRun && !result.IsComplete {
-			output.finding = failure.Errorf(failure.Unavailable, "%d nodes may still hold data of %s, and erase it when they return",
-				len(result.PendingNodes), result.Name)
+			output.finding = failure.Errorf(failure.Unavailable, "the purge of %s is incomplete: each pending node erases its copies when it returns", result.Name)
 		}
 		return output, nameFlagsInError(err)
 	})

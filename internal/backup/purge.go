@@ -5,6 +5,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/format/segment"
 	"bilberry.dev/bilberry/internal/store/catalog"
 )
 
@@ -37,6 +38,11 @@ func (t *Tenant) MarkPurged(ctx context.Context, check func(*manifest.Manifest) 
 			if err := check(m); err != nil {
 				return err
 			}
+			for _, piece := range t.service.options.Stream.Tail(m.Tenant).Pieces {
+				if piece.Segment != nil {
+					m.AddGarbage(manifest.NewSegmentGarbage([]segment.Ref{*piece.Segment}), t.resources.Clock.Now())
+				}
+			}
 			m.MarkPurged(t.chain.FindHead(m).Position, t.resources.Clock.Now())
 			return nil
 		})
@@ -45,5 +51,14 @@ func (t *Tenant) MarkPurged(ctx context.Context, check func(*manifest.Manifest) 
 
 // FinishPurge deletes the objects of a purged tenant and ends its ownership, as its next job would.
 func (t *Tenant) FinishPurge(ctx context.Context) error {
-	return t.runExplicitAfter(ctx, acceptAnyManifest, nil, t.collector.CollectGarbage)
+	return t.runExplicitAfter(ctx, acceptAnyManifest, nil, func(ctx context.Context) error {
+		err := t.committer.Reload(ctx) // Another node may have written the tombstone of an expired tenant.
+		if err == nil && len(t.Manifest().Garbage) > 0 {
+			err = t.collector.CollectGarbage(ctx)
+		}
+		if err != nil {
+			return err
+		}
+		return t.collector.CollectGarbage(ctx)
+	})
 }

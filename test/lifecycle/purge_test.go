@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -20,6 +21,8 @@ import (
 	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/layout"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/store/register"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 	"bilberry.dev/bilberry/internal/tools/residue"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
@@ -205,6 +208,10 @@ func TestPurgeOfADormantExpiredOrReusedName(t *testing.T) {
 			f.requireCode(failure.Conflict, err)
 			return "id:" + f.id.String()
 		},
+		"stale listings": func(f *purgeFixture) string {
+			require.NoError(f.t, f.Store.SetFaults(1, emulator.Rule{Fault: emulator.FaultStaleListing, Method: "LIST"}))
+			return name
+		},
 		"restarted cluster": func(f *purgeFixture) string {
 			for _, machine := range f.Machines {
 				machine.Kill()
@@ -317,7 +324,7 @@ func TestPurgeNamesAPackThatIsANeighboursOnlyCopyAndKeepsIt(t *testing.T) {
 		f.deleteTenant()
 		require.NoError(t, f.Store.SetFaults(1, emulator.Rule{Fault: emulator.FaultUnavailable, Method: "PUT", KeyContains: neighbour.ID.KeyPrefix() + "segments/"}))
 		_, err = f.admin.PurgeTenant(f.ctx, name, confirmedPurge)
-		f.requireCode(failure.Unavailable, err)
+		f.requireCode(failure.OutcomeUnknown, err)
 		require.ErrorContains(t, err, "/packs/")
 		f.requireIntactNeighbours()
 		f.refuseUploads()
@@ -346,5 +353,58 @@ func TestPurgeErasesOnlyItsOwnCommitsFromTheQuarantine(t *testing.T) {
 		paths, err := lost.FindFiles(f.owner.Disk.Clone().NewProcess(nil), cluster.DataDirectory+"/quarantine")
 		require.NoError(t, err)
 		require.NotEmpty(t, paths)
+	})
+}
+
+func TestExpiredDataLeavesTheLogsOfAnIdleClusterWithoutAPurge(t *testing.T) {
+	settings := config.Default()
+	settings.GCGrace, settings.CompactionInterval = 5*time.Second, 10*time.Second
+	runWithNeighbours(t, settings, func(f *purgeFixture) {
+		f.deleteTenant()
+		f.applyRetention(time.Second)
+		requireAnyPart(t, f.findResidue(f.Machines...), "/data/log/", "/data/replicas/")
+		time.Sleep(3 * time.Minute)
+		// Only a purge makes the removal of retired files durable at once.
+		require.Empty(t, slices.DeleteFunc(f.findResidue(f.Machines...), func(path string) bool { return strings.Contains(path, "/data/retired/") }))
+		f.takeDown(f.owner)()
+		f.requireIntactNeighbours()
+	})
+}
+
+func TestFormerOwnerDoesNotRebuildAPurgedTenantInAnEmptiedBucket(t *testing.T) {
+	runWithNeighbours(t, config.Default(), func(f *purgeFixture) {
+		resume := f.owner.Pause()
+		f.waitForFailover(f.owner)
+		f.deleteTenant()
+		receipt, err := f.admin.PurgeTenant(f.ctx, name, confirmedPurge)
+		require.NoError(t, err)
+		require.Len(t, receipt.PendingNodes, 1)
+		f.takeDown(f.Machines[1])() // A later process knows of the purge too.
+		f.emptyBucket()
+		resume()
+		time.Sleep(time.Minute)
+		require.Empty(t, f.findResidue())
+		_, err = f.connect(f.owner).ExecuteSQL(f.ctx, name, "SELECT * FROM items")
+		require.Error(t, err)
+	})
+}
+
+func TestRestoreThatReadTheManifestBeforeAPurgeResolvesNoTimeWithoutItsUncertainRanges(t *testing.T) {
+	runWithNeighbours(t, config.Default(), func(f *purgeFixture) {
+		earlier, point := f.readManifest(), chain.AtTime(chain.TimeOf(time.Now()))
+		f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
+		time.Sleep(10 * time.Second)
+		store := f.CloneStore()
+		f.deleteTenant()
+		f.requireSuccess(f.admin.PurgeTenant(f.ctx, name, confirmedPurge))
+		f.requireSuccess(restore.NewReader(store, earlier, nil).Resolve(f.ctx, point))
+		// The reader has fetched the rest before the purge.
+		for _, key := range register.CopyKeys(catalog.ManifestKey(f.id)) {
+			tombstone, err := f.CloneStore().Get(f.ctx, key)
+			require.NoError(t, err)
+			f.requireSuccess(store.Put(f.ctx, key, tombstone.Data, objectstore.PutOptions{}))
+		}
+		_, err := restore.NewReader(store, earlier, nil).Resolve(f.ctx, point)
+		f.requireCode(failure.PointExpired, err)
 	})
 }

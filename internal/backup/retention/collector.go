@@ -79,6 +79,9 @@ func isExpiryComplete(m *manifest.Manifest) bool {
 func (c *Collector) CollectGarbage(ctx context.Context) error {
 	now, inspected := c.Tenant.Clock.Now(), c.Committer.Manifest()
 	cutoff := now.Add(-c.Grace)
+	if inspected.IsPurged() {
+		cutoff = scheduler.Never // Every entry is due.
+	}
 	if entry := c.futureEntry.Swap(nil); entry != nil && time.Since(entry.observedAt) >= c.Grace {
 		cutoff = max(cutoff, entry.recordedTime)
 	}

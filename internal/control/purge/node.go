@@ -43,6 +43,7 @@ func (s *Service) eraseLocally(ctx context.Context, id chain.TenantID) (chain.St
 		if !tombstone.Manifest.IsPurged() {
 			return failure.Errorf(failure.Conflict, "the manifest of tenant %s records no purge", id)
 		}
+		s.Known.addTenant(id)
 		return s.Tenants.EraseCopies(ctx, tombstone)
 	})
 	if err == nil {
@@ -110,6 +111,9 @@ func (s *Service) eraseFromReplicas(ctx context.Context, id chain.TenantID) erro
 
 // followNotices finishes the purges that this node has missed, at the start of its epoch and then periodically.
 func (s *Service) followNotices(ctx context.Context) {
+	if err := retryStep(ctx, func(ctx context.Context) error { return s.Known.loadRecentPurges(ctx, s.Store) }); err != nil && ctx.Err() == nil {
+		slog.Warn("listing the recent purges failed", "error", err)
+	}
 	for {
 		delay := noticeInterval
 		if err := s.applyNotices(ctx); err != nil && ctx.Err() == nil {

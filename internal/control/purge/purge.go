@@ -71,7 +71,7 @@ func (s *Service) PurgeTenant(ctx context.Context, planned *manifest.Manifest, r
 	result.PurgedAt = adminapi.NewOptionalTime(tombstone.Manifest.PurgedAt)
 	task := &erasure{Service: s, tombstone: tombstone, id: planned.Tenant, streams: map[string]chain.StreamID{}, failures: map[string]error{}}
 	if err := task.eraseEverywhere(ctx); err != nil {
-		return result, failure.Errorf(failure.Unavailable, "tenant %q can no longer be restored, but its purge is unfinished; repeat it: %s",
+		return result, failure.Errorf(failure.OutcomeUnknown, "tenant %q can no longer be restored, but its purge is unfinished; repeat it: %s",
 			planned.Name, err.Error())
 	}
 	task.fillReceipt(ctx, &result)

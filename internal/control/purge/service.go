@@ -49,6 +49,7 @@ type Options struct {
 	Log        *nodelog.Log
 	Logs       *replication.Service
 	Streams    *stream.Eraser
+	Known      *KnownTenants
 }
 
 // Service runs purges, and this node's part of the purges that other nodes run.

@@ -30,13 +30,18 @@ func (r *Rebuilder) RecordAbandonedStream(id chain.StreamID, index pack.Index) {
 	r.lastAbandoned.Store(&abandonedStream{id: id, index: index})
 }
 
-// listTakenTenants returns those of tenants that this node knows to have had a later owner.
+// listTakenTenants returns those of tenants that this node knows to have had a later owner, or to be purged.
 func (r *Rebuilder) listTakenTenants(tenants tenant.ManifestVersions) (taken []chain.TenantID, _ error) {
 	if r.IsAcquiringAny(tenants) {
 		return nil, failure.Errorf(failure.Unavailable, "node %s may be claiming one of the tenants", r.Membership.Self().Node)
 	}
 	for id, version := range r.Versions.ListManifestVersions() {
 		if last, isListed := tenants[id]; isListed && version.OwnershipEpoch > last.OwnershipEpoch {
+			taken = append(taken, id)
+		}
+	}
+	for id := range tenants {
+		if r.IsPurged(id) {
 			taken = append(taken, id)
 		}
 	}

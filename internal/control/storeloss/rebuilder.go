@@ -45,6 +45,8 @@ type Rebuilder struct {
 	Versions   Versions
 	// IsAcquiringAny reports whether this node may be claiming one of tenants.
 	IsAcquiringAny func(tenants tenant.ManifestVersions) bool
+	// IsPurged reports whether this node knows of a purge of the tenant.
+	IsPurged func(chain.TenantID) bool
 	// RetryStep repeats step until it succeeds, ctx ends or only an operator can help.
 	RetryStep func(ctx context.Context, step func(context.Context) error) error
 

@@ -32,6 +32,7 @@ func TestOnlyALaterOwnershipShowsThatATenantIsTaken(t *testing.T) {
 		Membership:     cluster.NewMembership(memstore.New(), nil, cluster.Record{}),
 		Versions:       fixedVersions{taken: newVersion(3, 1), revised: newVersion(2, 9)},
 		IsAcquiringAny: func(tenant.ManifestVersions) bool { return isAcquiring },
+		IsPurged:       func(chain.TenantID) bool { return false },
 	}
 	asked := tenant.ManifestVersions{taken: newVersion(2, 5), revised: newVersion(2, 5), unknown: newVersion(2, 5)}
 	ids, err := rebuilder.listTakenTenants(asked)

@@ -86,7 +86,7 @@ func (e *Eraser) EraseFromOwnStream(ctx context.Context, tenant chain.TenantID) 
 			return err
 		}
 	}
-	if err := e.deleteOwnSegments(ctx); err != nil {
+	if err := e.deleteOwnSegments(ctx, tenant); err != nil {
 		return err
 	}
 	if err := w.checkPacksLack(ctx, tenant, lastCandidate); err != nil {
@@ -96,7 +96,8 @@ func (e *Eraser) EraseFromOwnStream(ctx context.Context, tenant chain.TenantID) 
 }
 
 // deleteOwnSegments deletes the unreferenced segment objects under the stream's prefix, whose keys name no tenant.
-func (e *Eraser) deleteOwnSegments(ctx context.Context) error {
+// It fails if one of tenant remains.
+func (e *Eraser) deleteOwnSegments(ctx context.Context, tenant chain.TenantID) error {
 	w := e.Writer
 	keys, err := w.listSegmentKeys(ctx)
 	if err != nil || len(keys) == 0 {
@@ -110,7 +111,10 @@ func (e *Eraser) deleteOwnSegments(ctx context.Context) error {
 	if contextutil.Sleep(ctx, minGrace); w.hasPackHolder() {
 		return failure.Errorf(failure.Unavailable, "the repair of another tenant holds the objects of stream %s", w.id)
 	}
-	return deletion.Delete(ctx, w.store, unreferenced)
+	if err := deletion.Delete(ctx, w.store, unreferenced); err != nil {
+		return err
+	}
+	return CheckObjectsLack(ctx, w.store, w.getSegmentsPrefix(), tenant)
 }
 
 // EraseFromOtherStream is EraseFromOwnStream for a stream without a writer that has done so.

@@ -83,6 +83,7 @@ type node struct {
 	storeCheck   storeCheck
 	faults       *faults.Monitor
 	rebuilder    *storeloss.Rebuilder
+	knownPurges  purge.KnownTenants
 	repeatedStop <-chan struct{}
 	// requestLimits is set before the first epoch starts.
 	requestLimits *gateway.Limits

@@ -33,6 +33,7 @@ func (n *node) newRebuilder() *storeloss.Rebuilder {
 	return &storeloss.Rebuilder{
 		Store: n.store, Clock: n.clock.Now, Membership: n.membership, Router: n.router,
 		Logs: n.replication, Packs: n.packs, Versions: n.binding, RetryStep: n.retryStartupStep,
+		IsPurged: n.knownPurges.Contains,
 		IsAcquiringAny: func(tenants tenant.ManifestVersions) bool {
 			manager := n.lastTenants.Load()
 			return manager != nil && manager.IsAcquiringAny(tenants)
