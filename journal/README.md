@@ -113,6 +113,7 @@ Reviews and runs: [Review of the store, clock and start-up code](review-store.md
 - [Forks that share their source's objects](shared-forks.md)
 - [Reading the replacement before destroying a copy](backup-evidence.md)
 - [Deleting stored objects by proof](deletion-by-proof.md)
+- [Purge](purge.md)
 - [Damage to the history does not hold the position](history-scrub.md)
 - [Verify on a saturated machine](verify-queueing.md)
 - [Capturing the WAL of stock SQLite](wal-capture.md)
