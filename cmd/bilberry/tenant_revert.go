@@ -33,11 +33,12 @@ violate a constraint, is a conflict. By default one conflict leaves the database
 	flags.String("to-txid", "", "revert the commits up to `N`, inclusive")
 	flags.StringVar(&request.Table, "table", "", "revert only the rows of the table `NAME`")
 	flags.StringVar(&request.OnConflict, "on-conflict", adminapi.OnConflictFail, "fail, or skip to revert the other rows")
+	maxConflictCount := flags.Int64("max-conflict-count", 0, "with --on-conflict skip, fail if there are more than `N` conflicts (default: no limit)")
 	flags.BoolVar(&request.MergeColumns, "merge-columns", false, "revert an update although later commits changed other columns of its row")
 	flags.BoolVar(&request.ValuesOnly, "values-only", false, "compare only the current rows, without reading the later commits")
 	flags.BoolVar(&request.DryRun, "dry-run", false, "only count the rows and list the conflicts")
 	addUndoFlags(command)
-	for _, name := range []string{"txid", "from-txid", "to-txid", "table"} {
+	for _, name := range []string{"txid", "from-txid", "to-txid", "table", "max-conflict-count"} {
 		setFlagCompletions(command, name)
 	}
 	setFlagCompletions(command, "on-conflict", adminapi.OnConflictFail, adminapi.OnConflictSkip)
@@ -52,6 +53,9 @@ violate a constraint, is a conflict. By default one conflict leaves the database
 		}
 		if err := refuseEmptyFlags(command, "table", "on-conflict"); err != nil {
 			return commandOutput{}, err
+		}
+		if flags.Changed("max-conflict-count") {
+			request.MaxConflictCount = maxConflictCount
 		}
 		result, err := cluster.RevertCommits(ctx, arguments[0], request)
 		if err != nil {
@@ -134,7 +138,11 @@ func describeRevert(request adminapi.RevertRequest, result adminapi.RevertResult
 	if result.ConflictCount > 0 {
 		text.WriteString("These rows stay as they are:\n" + formatConflicts(result.ConflictCount, result.Conflicts))
 	}
-	if result.ConflictCount > 0 && result.DryRun && request.OnConflict != adminapi.OnConflictSkip {
+	switch {
+	case request.AcceptsConflicts(result.ConflictCount):
+	case request.MaxConflictCount != nil:
+		text.WriteString("The revert fails unless you raise --max-conflict-count.\n")
+	default:
 		text.WriteString("The revert fails unless you pass --on-conflict skip.\n")
 	}
 	if result.Txid != 0 {

@@ -149,6 +149,31 @@ func TestRangeOfOneTableIsRevertedAndARefusalGivesItsReason(t *testing.T) {
 	b.requireElementCount("dialog .primary:enabled, #answer:enabled", 0)
 }
 
+func TestRevertSkipsNoMoreConflictsThanItsDialogHasListed(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.createCustomers()
+	mistake := f.executeSQL("UPDATE customers SET plan = 'free'").Txid
+	f.executeSQL("UPDATE customers SET name = 'Renamed' WHERE id = 1")
+	const countWrongRows = "SELECT count(*) FROM customers WHERE plan = 'free'"
+	b := f.openPage("#tenant=shop")
+	b.inspectCommit(mistake)
+	b.clickElement("#revert")
+	b.waitForText("dialog .primary", "Revert 179 rows and skip 1")
+	f.executeSQL("UPDATE customers SET name = 'Renamed' WHERE id = 2")
+	b.confirmPlan("Revert", "shop")
+	b.waitForText("#outcome", "only 1 may be skipped")
+	require.Equal(t, "180", f.queryValue("shop", countWrongRows))
+
+	b.clickElement("#revert")
+	b.clickElement("#skip-new-conflicts")
+	b.waitForText("dialog .primary", "Revert 178 rows and skip 2")
+	f.executeSQL("UPDATE customers SET name = 'Renamed' WHERE id = 3")
+	b.confirmPlan("Revert", "shop")
+	b.waitForText("#outcome", "customers: 177 updated")
+	require.Equal(t, "3", f.queryValue("shop", countWrongRows))
+}
+
 func TestDroppedTableIsFoundAndRestoredAlone(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)

@@ -22,6 +22,8 @@ type RevertRequest struct {
 	Table      string `json:"table,omitempty"`
 	DryRun     bool   `json:"dry_run,omitempty"`
 	OnConflict string `json:"on_conflict,omitempty"`
+	// MaxConflictCount, if not nil, is the number of conflicts above which OnConflictSkip fails too.
+	MaxConflictCount *int64 `json:"max_conflict_count,omitempty"`
 	// MergeColumns reverts an update although a later commit has changed other columns of its row.
 	MergeColumns bool `json:"merge_columns,omitempty"`
 	// ValuesOnly compares rows with their current values, without reading the later commits.
@@ -33,6 +35,8 @@ func (r RevertRequest) GetRange() (first, last chain.Txid, err error) {
 	switch {
 	case r.OnConflict != "" && r.OnConflict != OnConflictFail && r.OnConflict != OnConflictSkip:
 		return 0, 0, failure.Errorf(failure.InvalidRequest, "on_conflict is %.100q, expected fail or skip", r.OnConflict)
+	case r.MaxConflictCount != nil && (*r.MaxConflictCount < 0 || r.OnConflict != OnConflictSkip):
+		return 0, 0, failure.Errorf(failure.InvalidRequest, "max_conflict_count is %d, expected at least 0, and on_conflict skip", *r.MaxConflictCount)
 	case r.Txid != nil && r.FromTxid == nil && r.ToTxid == nil:
 		first, last = *r.Txid, *r.Txid
 	case r.Txid == nil && r.FromTxid != nil && r.ToTxid != nil:
@@ -47,6 +51,11 @@ func (r RevertRequest) GetRange() (first, last chain.Txid, err error) {
 		return 0, 0, failure.Errorf(failure.InvalidRequest, "from_txid %d is greater than to_txid %d", first, last)
 	}
 	return first, last, nil
+}
+
+// AcceptsConflicts reports whether r, unless it is a dry run, skips count conflicts instead of failing.
+func (r RevertRequest) AcceptsConflicts(count int64) bool {
+	return count == 0 || r.OnConflict == OnConflictSkip && (r.MaxConflictCount == nil || count <= *r.MaxConflictCount)
 }
 
 // ConflictReason says why a row cannot be reverted.

@@ -908,6 +908,7 @@ components:
         table: {type: string, description: Revert only the rows of this table.}
         dry_run: *boolean
         on_conflict: {type: string, enum: [fail, skip], default: fail}
+        max_conflict_count: {type: integer, minimum: 0, description: The number of conflicts above which skip fails too.}
         merge_columns: {type: boolean, description: Revert an update although later commits changed other columns of its row.}
         values_only: {type: boolean, description: Compare only the current rows and read no later commit.}
     RevertConflict:

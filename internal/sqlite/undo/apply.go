@@ -36,7 +36,7 @@ func (r *revert) applyStages() adminapi.RevertReport {
 	plan := r.planSearchIndexes(live, liveIndexes)
 	report := r.buildReport(slices.Concat(tables, plan.stages))
 	switch {
-	case report.ConflictCount > 0 && r.failsOnConflict():
+	case r.hasTooManyConflicts(report):
 		return report
 	case !isSettled:
 		r.refuse("the database is unchanged, because each skipped row makes another one violate a constraint; "+

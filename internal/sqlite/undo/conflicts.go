@@ -176,9 +176,13 @@ func describeConflicts(report adminapi.RevertReport) string {
 	})
 }
 
-func newConflictError(report adminapi.RevertReport) error {
-	err := failure.Errorf(failure.Conflict, "the database is unchanged, because the number of conflicting rows is %d (%s); "+
-		"on_conflict skip reverts the other rows", report.ConflictCount, describeConflicts(report))
+func (r *revert) newConflictError(report adminapi.RevertReport) error {
+	advice := "on_conflict skip reverts the other rows"
+	if limit := r.request.MaxConflictCount; limit != nil {
+		advice = fmt.Sprintf("only %d may be skipped (max_conflict_count)", *limit)
+	}
+	err := failure.Errorf(failure.Conflict, "the database is unchanged, because the number of conflicting rows is %d (%s); %s",
+		report.ConflictCount, describeConflicts(report), advice)
 	err.ConflictCount, err.Conflicts = report.ConflictCount, report.Conflicts
 	return err
 }

@@ -59,15 +59,15 @@ func Revert(
 	progress.Report(ctx, "write", 0, 0)
 	scan.finish(undoTxid)
 	report := r.applyStages()
-	if report.ConflictCount > 0 && r.failsOnConflict() {
-		r.setError(newConflictError(report))
+	if r.hasTooManyConflicts(report) {
+		r.setError(r.newConflictError(report))
 	}
 	outcome, err := r.finishWrite(undoTxid, request.DryRun)
 	return report, outcome, err
 }
 
-func (r *revert) failsOnConflict() bool {
-	return r.request.OnConflict != adminapi.OnConflictSkip && !r.request.DryRun
+func (r *revert) hasTooManyConflicts(report adminapi.RevertReport) bool {
+	return !r.request.DryRun && !r.request.AcceptsConflicts(report.ConflictCount)
 }
 
 func (r *revert) collectPastErrors() {

@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/ncruces/go-sqlite3"
 	"github.com/stretchr/testify/require"
@@ -286,6 +288,32 @@ func TestWritersGoOnUntilThePastIsRead(t *testing.T) {
 	report := d.revert(2, skipConflicts)
 	require.Equal(t, []string{`c {"id":2} changed`}, describeConflicts(report))
 	require.Equal(t, laterTxid, report.Conflicts[0].Txid)
+}
+
+func TestRevertThatCannotCatchUpIsUnavailable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := openTenant(t, enginetest.Options{}, customers, "UPDATE c SET plan = 'free'", "UPDATE c SET seen = 1 WHERE id = 1")
+		d.onReadRecords = func() {
+			time.Sleep(2 * time.Second)
+			d.commit("UPDATE c SET seen = seen + 1 WHERE id = 1")
+		}
+		_, err := d.revertRange(2, 2, skipConflicts)
+		require.Equal(t, failure.Unavailable, failure.CodeOf(err))
+		require.ErrorContains(t, err, "set values_only")
+		require.Equal(t, "'free'; 'free'; 'free'", d.query("SELECT plan FROM c"))
+		d.revert(2, adminapi.RevertRequest{OnConflict: adminapi.OnConflictSkip, ValuesOnly: true})
+		require.Equal(t, "'free'; 'team'; 'pro'", d.query("SELECT plan FROM c"))
+	})
+}
+
+func TestMaxConflictCountLimitsSkippedRows(t *testing.T) {
+	d := openTenant(t, enginetest.Options{}, customers, "UPDATE c SET plan = 'free'", "UPDATE c SET seen = 1 WHERE id < 3")
+	request := adminapi.RevertRequest{OnConflict: adminapi.OnConflictSkip, MaxConflictCount: new(int64(1))}
+	_, err := d.revertRange(2, 2, request)
+	require.ErrorContains(t, err, "only 1 may be skipped")
+	require.Len(t, failure.From(err).Conflicts, 2)
+	*request.MaxConflictCount = 2
+	require.EqualValues(t, 1, d.revert(2, request).Updated)
 }
 
 // TestLongHistoryOfSmallCommits has larger patches than the replay keeps, in commits to the reverted table and to another.

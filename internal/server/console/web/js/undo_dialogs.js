@@ -32,12 +32,14 @@ export function createConflictList({ conflicts, conflict_count: count }) {
  */
 export function confirmRevert(tenant, interval, table) {
   const mergeColumns = createCheckbox("merge-columns"), valuesOnly = createCheckbox("values-only");
+  const skipNewConflicts = createCheckbox("skip-new-conflicts");
   return confirmPlan({
     title: `Revert ${formatInterval(interval)} of ${tenant.name}?`,
     content: [
       createElement("p", {}, `One new transaction sets the changed rows${table && ` of “${table}”`} back. Later writes are kept, and triggers do not fire.`),
       createLabelled("Also revert rows in which only other columns have changed since", mergeColumns),
       createLabelled("Compare only with the current values, without reading the later commits (values_only)", valuesOnly),
+      createLabelled("Also skip rows that get a conflict after this dry run", skipNewConflicts),
     ],
     confirmation: tenant.name,
     label: "Revert",
@@ -46,8 +48,9 @@ export function confirmRevert(tenant, interval, table) {
       /** @type {RevertResult} */
       const report = await runDryRun(tenant, "revert", body, signal);
       const rowCount = report.inserted + report.updated + report.deleted, conflictCount = report.conflict_count;
+      const limit = skipNewConflicts.checked ? {} : { max_conflict_count: conflictCount };
       return {
-        request: rowCount > 0 ? { ...body, on_conflict: conflictCount > 0 ? "skip" : "fail" } : undefined,
+        request: rowCount > 0 ? { ...body, on_conflict: "skip", ...limit } : undefined,
         label: `Revert ${formatQuantity(rowCount, "row")}${conflictCount > 0 ? ` and skip ${formatCount(conflictCount)}` : ""}`,
         content: [
           createTable(report.tables, "No row can be reverted.", [
