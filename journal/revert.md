@@ -10,7 +10,7 @@ In a trial, undoing one `UPDATE` without `WHERE` took two exports and a script, 
 | The whole row equals its image after the mistake | Misses a row that was changed and changed back, or deleted and inserted again. A revert then differs from a replay without the mistake. Now `values_only`. |
 | **No later commit has changed the row** | Equals the replay, and names the later txid. Its time grows with the later commits. |
 
-The values are compared in every mode, under the write lock. A write that changes no byte is in no record, so no option sees it.
+The values are compared in every mode, under the write lock. A write that changes no byte is in no record, so no option sees it. The commit log's row counts do not help: such a statement by itself takes no txid, a count names no row, and a row that is written twice in one commit also counts more than it changes. A warning from them would be absent in the common case and present in harmless ones.
 
 R-trees first had only the comparison of values, as a rare case. The property test overwrote a later write in one of 150 seeds.
 

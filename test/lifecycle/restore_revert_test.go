@@ -1,10 +1,13 @@
 package lifecycle_test
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
+	"runtime/debug"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -160,6 +163,58 @@ func TestRevertComparesLaterRestores(t *testing.T) {
 			})
 		})
 	}
+}
+
+// changeAndChangeBack gives an account a conflict that only the later commits show.
+func (f *fixture) changeAndChangeBack(id int) {
+	for _, plan := range []string{"other", "free"} {
+		f.requireSuccess(f.admin.ExecuteSQL(f.ctx, name, fmt.Sprintf("UPDATE accounts SET plan = '%s' WHERE id = %d", plan, id)))
+	}
+}
+
+func TestRevertAcrossAnAcceptedLoss(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.commitBadUpdate()
+		f.changeAndChangeBack(8)
+		f.requireSuccess(f.admin.SyncTenant(f.ctx, name))
+		f.loseDisks(f.Machines)
+		lost := f.waitForStatus().Lost
+		require.Len(t, lost, 1)
+		f.changeAndChangeBack(9)
+
+		_, err := f.admin.RevertCommits(f.ctx, name, adminapi.RevertRequest{Txid: new(badUpdateTxid + 10)})
+		f.requireCode(failure.ObjectMissing, err)
+		result, err := f.admin.RevertCommits(f.ctx, name, skippingRevert)
+		require.NoError(t, err)
+		require.EqualValues(t, 3, result.ConflictCount)
+		require.Equal(t, "free:2,later:1,paid:2997", f.countPlans(name))
+	})
+}
+
+// The local log reports a commit that it has released during the comparison as an error too.
+func TestRevertContinuesFromTheStoreWhenTheLocalLogFails(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.commitBadUpdate()
+		f.commit("CREATE TABLE bulk(content)")
+		for id := range 12 {
+			f.requireSuccess(f.admin.ExecuteSQL(f.ctx, name, "INSERT INTO bulk VALUES (randomblob(500000))"))
+			f.changeAndChangeBack(100 + id)
+		}
+		f.requireSuccess(f.admin.SyncTenant(f.ctx, name))
+		var readCount atomic.Int64
+		f.fileHook.Store(new(fileHook(func(machine *cluster.Machine, call memfs.Call) error {
+			isLogRead := machine == f.owner && call.Operation == memfs.Read && strings.Contains(call.Path, "/log/")
+			if isLogRead && bytes.Contains(debug.Stack(), []byte("undo.(*historyScan).compareRecords")) && readCount.Add(1) > 2 {
+				return syscall.EIO
+			}
+			return nil
+		})))
+		result, err := f.admin.RevertCommits(f.ctx, name, skippingRevert)
+		require.NoError(t, err)
+		require.Greater(t, readCount.Load(), int64(2))
+		require.EqualValues(t, 13, result.ConflictCount)
+		require.Equal(t, "free:12,later:1,paid:2987", f.countPlans(name))
+	})
 }
 
 func TestUndoRefusesAnotherTenantOfTheName(t *testing.T) {
