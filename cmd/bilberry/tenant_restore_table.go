@@ -2,12 +2,16 @@ package main
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
+	"regexp"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/server/client"
 )
 
@@ -31,7 +35,9 @@ The restore is one new transaction, and the other tables keep their later writes
 	flags.BoolVar(&request.Replace, "replace", false, "drop an existing table of that name, with its later writes")
 	flags.BoolVar(&request.AllowOrphans, "allow-orphans", false, "accept rows whose foreign keys would have no parent")
 	flags.BoolVar(&request.DryRun, "dry-run", false, "only count the rows and check the foreign keys")
+	flags.String("attempt", "", "run at most once for this `ID` and these flags (default with --replace: a random one)")
 	addUndoFlags(command)
+	setFlagCompletions(command, "attempt")
 	setFlagCompletions(command, "table")
 	setFlagCompletions(command, "new-name")
 	return bindClusterAction(command, func(ctx context.Context, cluster *client.Client, arguments []string) (commandOutput, error) {
@@ -48,9 +54,49 @@ The restore is one new transaction, and the other tables keep their later writes
 			return commandOutput{}, err
 		}
 		request.Point = adminapi.NewPoint(point)
-		result, err := cluster.RestoreTable(ctx, arguments[0], request)
+		attemptID, err := selectAttemptID(command, request)
+		if err != nil {
+			return commandOutput{}, err
+		}
+		result, err := restoreTable(ctx, cluster, arguments[0], attemptID, request)
 		return commandOutput{value: result, text: describeTableRestore(result)}, err
 	})
+}
+
+var attemptIDPattern = regexp.MustCompile(`^[\w.-]{1,128}$`)
+
+// selectAttemptID returns "" if a repetition of request discards no write.
+func selectAttemptID(command *cobra.Command, request adminapi.RestoreTableRequest) (string, error) {
+	attemptFlag, timestampFlag := command.Flag("attempt"), command.Flag("timestamp")
+	attemptID := attemptFlag.Value.String()
+	_, timeError := time.Parse(time.RFC3339Nano, timestampFlag.Value.String())
+	switch {
+	case !attemptFlag.Changed && request.Replace && !request.DryRun:
+		return rand.Text(), nil
+	case attemptFlag.Changed && !attemptIDPattern.MatchString(attemptID):
+		return "", newUsageError("--attempt is %.130q, expected 1 to 128 letters, digits, dots, hyphens or underscores", attemptID)
+	case attemptFlag.Changed && timestampFlag.Changed && timeError != nil:
+		return "", newUsageError("--attempt needs a --timestamp in RFC 3339, which selects the same point in each repetition")
+	}
+	return attemptID, nil
+}
+
+func restoreTable(
+	ctx context.Context, cluster *client.Client, name, attemptID string, request adminapi.RestoreTableRequest,
+) (adminapi.RestoreTableResult, error) {
+	if attemptID == "" {
+		return cluster.RestoreTable(ctx, name, request)
+	}
+	result, err := cluster.RestoreTableOnce(ctx, name, attemptID, request)
+	if failure.CodeOf(err) == failure.OutcomeUnknown {
+		repetition := "--attempt " + attemptID
+		if request.Timestamp != nil {
+			repetition += " --timestamp " + request.Timestamp.Format(time.RFC3339Nano)
+		}
+		err = failure.Errorf(failure.OutcomeUnknown, "%s; a second restore would discard the writes since the first, so repeat the "+
+			"command only with %s, or look for its commit with tenant log --table", failure.From(err).Message, repetition)
+	}
+	return result, err
 }
 
 func describeTableRestore(result adminapi.RestoreTableResult) string {

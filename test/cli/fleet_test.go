@@ -60,7 +60,9 @@ func startLossyProxy(s shell, cluster *devcluster.Cluster, isDropped func(*http.
 	require.NoError(s.t, err)
 	proxy := httputil.NewSingleHostReverseProxy(target)
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		request.Header.Del("Prefer") // The response then follows the change.
+		if !strings.Contains(request.Header.Get("Prefer"), "attempt=") {
+			request.Header.Del("Prefer") // The response then follows the change.
+		}
 		response := httptest.NewRecorder()
 		if proxy.ServeHTTP(response, request); isDropped(request) {
 			panic(http.ErrAbortHandler)

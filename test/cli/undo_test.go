@@ -1,8 +1,10 @@
 package cli_test
 
 import (
+	"net/http"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -46,6 +48,8 @@ func TestRevertAndRestoreTable(t *testing.T) {
 	revert := func(arguments ...string) []string { return append([]string{"tenant", "revert", "shop"}, arguments...) }
 	s.requireFailure(8, `{"rowid":2}  update     changed   5`, revert("--txid", "4")...)
 	s.requireFailure(8, `"conflict_count":1,"conflicts":[{"table":"orders"`, revert("--txid", "4", "--json")...)
+	s.requireFailure(8, "only 0 may be skipped", revert("--txid", "4", "--on-conflict", "skip", "--max-conflict-count", "0")...)
+	s.requireFailure(2, "and on_conflict skip", revert("--txid", "4", "--max-conflict-count", "1")...)
 	s.requireFailure(8, "undoes only row changes", revert("--txid", "1")...)
 	s.requireFailure(4, "its latest commit is txid 5", revert("--txid", "6")...)
 	s.requireFailure(3, `no table "absent"`, revert("--txid", "4", "--table", "absent")...)
@@ -73,4 +77,21 @@ func TestRevertAndRestoreTable(t *testing.T) {
 	restored := runJSON[adminapi.RestoreTableResult](s, restore("--table", "orders", "--mark", "first", "--replace")...)
 	require.Equal(t, adminapi.UndoOutcome{UndoTxid: 7, Txid: 8}, restored.UndoOutcome)
 	require.Equal(t, "item\ntea; green\n", s.run("sql", "shop", selectOrders))
+}
+
+func TestRepeatedTableReplacementKeepsTheWritesSinceTheFirst(t *testing.T) {
+	s, cluster := startShop(t)
+	s.run("tenant", "sync", "shop")
+	restore := []string{"tenant", "restore-table", "shop", "orders", "--replace", "--timestamp", "0s ago"}
+	lossy := startLossyProxy(s, cluster, func(request *http.Request) bool { return request.Method == http.MethodPost })
+	_, message := lossy.runWithExitCode(9, restore...)
+	repetition := strings.Fields(regexp.MustCompile(`--attempt \S+ --timestamp [^,]+`).FindString(message))
+	require.Len(t, repetition, 4)
+	s.requireFailure(2, "RFC 3339", slices.Concat(restore, repetition[:2])...)
+
+	first := runJSON[adminapi.RestoreTableResult](s, slices.Concat(restore, repetition)...)
+	s.run("sql", "shop", "INSERT INTO orders VALUES ('milk')")
+	require.Equal(t, first.UndoOutcome, runJSON[adminapi.RestoreTableResult](s, slices.Concat(restore, repetition)...).UndoOutcome)
+	require.EqualValues(t, 3, first.Txid)
+	require.Equal(t, "item\ntea; green\nmilk\n", s.run("sql", "shop", selectOrders))
 }

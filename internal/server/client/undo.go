@@ -12,6 +12,19 @@ func (c *Client) RevertCommits(ctx context.Context, name string, request adminap
 	return Call[adminapi.RevertResult](ctx, c, http.MethodPost, getTenantPath(name)+"/revert", request)
 }
 
+// RestoreTableOnce is RestoreTable, but a repetition with the same attemptID and request gets the outcome of the first call.
+func (c *Client) RestoreTableOnce(
+	ctx context.Context, name, attemptID string, body adminapi.RestoreTableRequest,
+) (result adminapi.RestoreTableResult, _ error) {
+	request, err := c.newRequest(ctx, http.MethodPost, getTenantPath(name)+"/restore-table", body)
+	if err != nil {
+		return result, err
+	}
+	request.Header.Set("Prefer", "respond-async, attempt="+attemptID)
+	err = c.executeRequest(request, &result)
+	return result, err
+}
+
 // RestoreTable creates a table as it was at a point.
 func (c *Client) RestoreTable(ctx context.Context, name string, request adminapi.RestoreTableRequest) (adminapi.RestoreTableResult, error) {
 	return Call[adminapi.RestoreTableResult](ctx, c, http.MethodPost, getTenantPath(name)+"/restore-table", request)
