@@ -26,6 +26,7 @@ const (
 	// operationCount operations, operationConcurrency at a time, outweigh the periodic requests of 40 nodes.
 	operationCount       = 120
 	operationConcurrency = 60
+	auditCopyMethod      = "copy-audit-record"
 )
 
 // requestCounts holds the peer calls by method, and the store reads by the first part of their key, of the whole cluster.
@@ -63,7 +64,9 @@ func (f *fixture) countClusterRequests(operation func()) requestCounts {
 }
 
 // requireMeanCost charges operation with every request of the cluster while it runs.
-func (f *fixture) requireMeanCost(label string, maxCallCount, maxReadCount, maxAnchorReadCount float64, operation func(index int) error) {
+func (f *fixture) requireMeanCost(
+	label string, maxCallCount, maxReadCount, maxAnchorReadCount float64, auditCopyCount int, operation func(index int) error,
+) {
 	f.t.Helper()
 	counts := f.countClusterRequests(func() {
 		var group errgroup.Group
@@ -77,6 +80,9 @@ func (f *fixture) requireMeanCost(label string, maxCallCount, maxReadCount, maxA
 	anchorKey := clusterrecord.GetAnchorKeys()[0]
 	assert.LessOrEqual(f.t, float64(counts.storeReads[anchorKey])/operationCount, maxAnchorReadCount, "anchor reads of a %s", label)
 	delete(counts.storeReads, anchorKey)
+	// An audited call must copy its records to a log replica. Any further copy counts like another call.
+	counts.peerCalls[auditCopyMethod] -= auditCopyCount * operationCount
+	assert.GreaterOrEqual(f.t, counts.peerCalls[auditCopyMethod], 0, "audit copies of a %s", label)
 	callCount, readCount := float64(sumCounts(counts.peerCalls))/operationCount, float64(sumCounts(counts.storeReads))/operationCount
 	f.t.Logf("a %s: %.1f peer calls and %.1f store reads, of %v", label, callCount, readCount, counts)
 	assert.LessOrEqual(f.t, callCount, maxCallCount, "peer calls of a %s", label)
@@ -115,16 +121,16 @@ func (f *fixture) requireLevelCosts(prefix string, entries []*cluster.Machine) {
 	getName := func(index int) string { return fmt.Sprint(prefix, index) }
 	getEntry := func(index int) *client.Client { return f.connect(entries[index%len(entries)]) }
 	// Three probes place the tenant, two lookups check its name, and three calls register it.
-	f.requireMeanCost("creation", 10, 12, 4, func(index int) error {
+	f.requireMeanCost("creation", 10, 12, 4, 2, func(index int) error {
 		_, err := getEntry(index).CreateTenant(f.ctx, getName(index), adminapi.CreateRequest{})
 		return err
 	})
 	// The second call is the probe that precedes a forwarded request, with or without a route.
-	f.requireMeanCost("route miss", 2.5, 0.25, 0.25, func(index int) error {
+	f.requireMeanCost("route miss", 2.5, 0.25, 0.25, 0, func(index int) error {
 		_, err := getEntry(index+1).ExecuteSQL(f.ctx, getName(index), "SELECT 1")
 		return err
 	})
-	f.requireMeanCost("fork", 20, 40, 7, func(index int) error {
+	f.requireMeanCost("fork", 20, 40, 7, 2, func(index int) error {
 		_, err := getEntry(index+2).ForkTenant(f.ctx, getName(index), getName(index)+"-fork", chain.Point{})
 		return err
 	})
