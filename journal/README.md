@@ -38,6 +38,7 @@ Reviews and runs: [Large tenants: 60 GB, VACUUM, moves and bulk segments](large-
 - [Paths, URLs and secrets: refuse, do not expand](configuration-literals.md)
 - [The commit log](commit-log.md)
 - [Console](console.md)
+- [Staff tokens and the audit log](audit-log.md)
 
 Reviews and runs: [Review of imports, configuration, SQL replies and store errors](review-input.md); [Operations trial](operations-trial.md).
 

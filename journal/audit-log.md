@@ -1,0 +1,61 @@
+# Staff tokens and the audit log
+
+## Problem
+
+A trial as a platform engineer found that everybody who opened the console was `admin`, that a `DROP TABLE` by that token left no record, and that the log was one file on each node, which ended with the disk.
+
+A record must be off its node before its action starts, or an erased disk hides the action. Yet a fork must keep its two rounds of PUTs, and audited calls must work in a store outage.
+
+## Where a record becomes durable
+
+Only the last option was built and measured.
+
+| Option | Why not |
+|-|-|
+| A PUT before each action | A third round for each fork, and no staff SQL in an outage |
+| A PUT beside the action | The action can take effect without its record |
+| An entry of the node log | Replication is free, but packs, seals, recovery, compaction and the mirror would each need a kind of entry that has no tenant. A node without an epoch, which is when an operator accepts a loss, has no log. |
+| A replica keeps a copy, and uploads it if the origin falls silent | Needs confirmations and failure detection |
+| **Origin and replica both fsync and both upload; readers drop duplicates** | Chosen. It costs a second upload for each batch, and two peer calls for each audited call. |
+
+The copy goes to the second replica after 100 ms, and to the store after another second. Two spool files of 128 KiB stay allocated, because the remedies for a full disk are audited calls.
+
+Three nodes on MinIO with TLS, on a shared machine at load 74; 200 `SELECT`s over one connection to the owner, three times in turn:
+
+| Token | p50, ms | p99, ms |
+|-|-|-|
+| Admin, not audited | 1.7, 1.7, 1.7 | 10, 13, 9 |
+| Staff | 8.5, 6.8, 6.3 | 33, 23, 20 |
+
+That is why the admin token's SQL is recorded only with `audit_admin_token_sql`: applications and benchmarks use that token.
+
+## Queries
+
+A node uploads at most every 5 s, so 400 busy nodes write up to 7 million objects a day. One node merges a level of 32 or more objects into objects of up to 4 MiB, twice. It is the first that has not failed over; two at once only make duplicates. A key has its object's first and last time, and an object starts with the hashes of its tenants and holders.
+
+`BenchmarkQuery` has a million records of 20,000 tenants in 70 objects, in memory. A page of 100:
+
+| Query | Objects read whole | ms |
+|-|-|-|
+| The last hour | 4 | 4 |
+| No condition | 4 | 19 |
+| A quiet tenant | 4 | 26 |
+| A busy tenant | 28 | 132 |
+| An unknown holder | 0 | 3 |
+
+A query by tenant still reads one index for about 15,000 records of its period, and lists the keys from its start time on. At 100 forks a second that is over 1,000 indexes a day, so a page ends after 2,048 objects. Partitioning old days by tenant would remove that, and was not built.
+
+## What a SQL record holds
+
+Whole statements would put a customer's values in a log that outlasts a purge and that viewers read. So strings, blobs, arguments and comments go. Truncating a long request would let padding hide a statement, so it is refused. A record for each statement would cost a batch one fsync for each, under the write lock; a request has one.
+
+## Tokens
+
+- Staff tokens joined the list of agent tokens. Its cache was read only on demand, and kept in an outage. A node that had not read it for a week would then have accepted a token that was revoked meanwhile. Now a change is announced to every node, and a list with tokens is read once a minute.
+- Refusing staff tokens in an outage would make a revocation absolute, but would send everybody back to the admin token when the audit matters most.
+- An `admin` that issued staff tokens could act under another name, so only the admin token does. A tenant token instead carries its staff token.
+
+## What failed
+
+- Copies first waited for the format gate, which a restarted node opens up to 2 s after it serves. They are now always attempted.
+- A last upload of 5 s, after the seal's 15 s, made a stop in a store outage miss its 20 s. It now ends 5 s after the first upload that has not succeeded.
