@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 	"unicode"
 
 	"github.com/spf13/cobra"
@@ -16,9 +15,8 @@ import (
 	"bilberry.dev/bilberry/internal/base/progress"
 	"bilberry.dev/bilberry/internal/server/client"
 	"bilberry.dev/bilberry/internal/store/auditstore"
-	"bilberry.dev/bilberry/internal/store/catalog"
-	"bilberry.dev/bilberry/internal/store/clusterrecord"
 	"bilberry.dev/bilberry/internal/store/layout"
+	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
 const (
@@ -46,67 +44,28 @@ Times are inclusive, and all conditions must hold. If an object of the log is da
 	for _, flag := range [][2]string{
 		{"tenant", "list only the calls to the tenant `NAME`"},
 		{"holder", "list only the calls of the holder `NAME`, or of an actor such as admin or token:ID"},
-		{"from-time", "start at `TIME`, such as \"2026-03-01 14:03:07 +01:00\" or \"10m ago\""}, {"to-time", "end at `TIME`"},
-		{"since", "the same as --from-time `TIME`"}, {"until", "the same as --to-time `TIME`"},
 		{"cursor", "continue at the `CURSOR` that a run with --limit has printed"},
 	} {
 		command.Flags().String(flag[0], "", flag[1])
 		setFlagCompletions(command, flag[0])
 	}
 	command.Flags().Uint("limit", 0, "stop after `N` records (default: list all)")
-	bindClusterAction(command, func(ctx context.Context, cluster *client.Client, _ []string) (commandOutput, error) {
+	addPeriodFlags(command)
+	return bindLogAction(command, func(ctx context.Context, cluster *client.Client) (commandOutput, error) {
 		return listAuditRecords(ctx, command, cluster.ReadAuditLog, auditPageSize)
+	}, func(ctx context.Context, store objectstore.Store) (commandOutput, error) {
+		readPage := func(ctx context.Context, query adminapi.AuditQuery, cursor string, limit int) (adminapi.AuditPage, error) {
+			return auditstore.ReadPage(ctx, auditstore.Store{Store: store, Kind: layout.AuditObject}, query, cursor, limit)
+		}
+		return listAuditRecords(ctx, command, readPage, storedAuditPageSize)
 	})
-	addStoreFlag(command)
-	command.Flag("store").Usage = "read the store at `URL` instead of asking a node"
-	for _, pair := range [][]string{{"store", "url"}, {"since", "from-time"}, {"until", "to-time"}} {
-		command.MarkFlagsMutuallyExclusive(pair...)
-	}
-	listThroughNode := command.RunE
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		if command.Flags().Changed("store") {
-			return listStoredAuditRecords(command)
-		}
-		return listThroughNode(command, arguments)
-	}
-	return command
 }
 
-func listStoredAuditRecords(command *cobra.Command) error {
-	store, err := openStore(command)
-	if err != nil {
-		return err
-	}
-	// A mistyped URL must not look like an empty log.
-	if _, err := clusterrecord.Read(command.Context(), store); clusterrecord.IsLost(err) {
-		if err := catalog.CheckHasTenants(command.Context(), store); err != nil {
-			return err
-		}
-	}
-	readPage := func(ctx context.Context, query adminapi.AuditQuery, cursor string, limit int) (adminapi.AuditPage, error) {
-		return auditstore.ReadPage(ctx, auditstore.Store{Store: store, Kind: layout.AuditObject}, query, cursor, limit)
-	}
-	output, err := listAuditRecords(command.Context(), command, readPage, storedAuditPageSize)
-	if err != nil {
-		return err
-	}
-	return printResult(command, output.value, "%s", output.text)
-}
-
-func parseAuditFlags(command *cobra.Command) (query adminapi.AuditQuery, _ error) {
-	for name, target := range map[string]*string{"tenant": &query.Tenant, "holder": &query.Holder} {
-		if *target = command.Flag(name).Value.String(); *target == "" && command.Flags().Changed(name) {
-			return query, newUsageError("--%s is empty, expected a name", name)
-		}
-	}
-	for name, target := range map[string]**time.Time{"from-time": &query.FromTime, "since": &query.FromTime, "to-time": &query.ToTime, "until": &query.ToTime} {
-		instant, err := parseTimeFlag(command, name)
-		if err != nil {
-			return query, err
-		}
-		*target = cmp.Or(instant, *target)
-	}
-	return query, nil
+func parseAuditFlags(command *cobra.Command) (adminapi.AuditQuery, error) {
+	from, to, periodErr := parsePeriodFlags(command)
+	tenant, tenantErr := parseNameFlag(command, "tenant")
+	holder, holderErr := parseNameFlag(command, "holder")
+	return adminapi.AuditQuery{Tenant: tenant, Holder: holder, FromTime: from, ToTime: to}, cmp.Or(periodErr, tenantErr, holderErr)
 }
 
 // listAuditRecords prints each page as it arrives. With --json it returns them as one.

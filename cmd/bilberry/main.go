@@ -27,7 +27,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newAgentCommand(), newAuditCommand(), newBenchCommand(), newCheckCommand(), newClusterCommand(), newDevCommand(), newDoctorCommand(), newEmulatorCommand(),
 		newFleetCommand(), newInspectCommand(), newNodeCommand(), newRestoreCommand(), newSQLCommand(), newStoreCommand(), newTenantCommand(),
-		newStaffTokenCommand(), newTokenCommand(), newVerifyCommand(), newVersionCommand(),
+		newStaffTokenCommand(), newTokenCommand(), newReportCommand(), newUsageCommand(), newVerifyCommand(), newVersionCommand(),
 	)
 	return root
 }

@@ -7,8 +7,10 @@ import (
 	"slices"
 
 	"bilberry.dev/bilberry/internal/backup/repair"
+	"bilberry.dev/bilberry/internal/backup/resources"
 	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/backup/verify"
+	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
@@ -32,6 +34,12 @@ func (s *Service) GetSchedule() repair.Schedule { return s.schedule }
 // CheckCompacted returns the damage to the backup of m up to m.Compacted. It needs no ownership, and writes nothing.
 func (s *Service) CheckCompacted(ctx context.Context, m *manifest.Manifest, depth CheckDepth) (verify.Findings, error) {
 	findings, store := verify.Findings{}, s.resources.DataStore
+	tenant := &resources.Tenant{Node: s.resources, ID: m.Tenant, Name: m.Name}
+	defer func() {
+		if len(findings) > 0 {
+			tenant.RecordVerification(ctx, adminapi.CheckObjects, nil, findings.GetFirstError())
+		}
+	}()
 	objects := verify.ListUnmarkedObjects(ctx, store, m)
 	if depth == CheckExistence {
 		return findings, findings.AuditObjects(ctx, store, m.Tenant, objects)
@@ -41,6 +49,9 @@ func (s *Service) CheckCompacted(ctx context.Context, m *manifest.Manifest, dept
 			return findings, err
 		}
 	}
+	if s.options.OnDormantCheck != nil {
+		s.options.OnDormantCheck(m)
+	}
 	reader, last := restore.NewReader(store, m, nil), m.Compacted.Txid
 	first := min(max(m.Horizon.Txid, m.OldestBase().Txid), last)
 	for _, txid := range slices.Compact([]chain.Txid{last, first + rand.N(last-first+1)}) {
@@ -48,6 +59,7 @@ func (s *Service) CheckCompacted(ctx context.Context, m *manifest.Manifest, dept
 			continue
 		}
 		result, err := reader.Verify(ctx, chain.AtTxid(txid), s.buildProofOptions(ctx))
+		tenant.RecordRestore(ctx, adminapi.CheckRestore, txid, result.Position, err)
 		if err := findings.AddDamage(err); err != nil && failure.CodeOf(err) != failure.PointExpired {
 			return findings, err
 		}

@@ -14,11 +14,13 @@ import (
 	"bilberry.dev/bilberry/internal/backup/repair"
 	"bilberry.dev/bilberry/internal/backup/retention"
 	"bilberry.dev/bilberry/internal/backup/scheduler"
+	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/base/timeslice"
 	"bilberry.dev/bilberry/internal/base/vfs"
+	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
@@ -100,6 +102,9 @@ type Options struct {
 	Workers int
 	// BytesPerSecond limits the store traffic of background jobs. The default is no limit.
 	BytesPerSecond int64
+	// OnVerification, if set, receives the result of each check, and OnDormantCheck each dormant tenant that is restored. Neither blocks.
+	OnVerification func(adminapi.Verification)
+	OnDormantCheck func(*manifest.Manifest)
 	// CPUShare schedules the work that a client has asked for. The default competes with nothing.
 	CPUShare *timeslice.Group
 }

@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"bilberry.dev/bilberry/internal/backup/repair"
+	"bilberry.dev/bilberry/internal/backup/scheduler"
 	"bilberry.dev/bilberry/internal/backup/verify"
+	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
@@ -23,7 +25,7 @@ func (t *Tenant) Verify(ctx context.Context) (Report, error) {
 // VerifyRange checks the latest path, and the generations that restores of fromTxid to toTxid need. On damage it returns
 // once a new generation has its snapshot. Calls that wait for the same running check share the next one, since that
 // starts after each of them. Its findings stay in the manifest, for the next call that completes.
-func (t *Tenant) VerifyRange(ctx context.Context, fromTxid, toTxid chain.Txid) (Report, error) {
+func (t *Tenant) VerifyRange(ctx context.Context, fromTxid, toTxid chain.Txid) (report Report, err error) {
 	txids, initial := chain.Range{FromTxid: fromTxid, ToTxid: toTxid}, t.Manifest()
 	if headTxid := t.chain.GetHeadTxid(); fromTxid > headTxid {
 		return Report{}, failure.Errorf(failure.NotBackedUp, "from_txid is %d, but the backup of tenant %q ends at txid %d", fromTxid, initial.Name, headTxid)
@@ -31,8 +33,10 @@ func (t *Tenant) VerifyRange(ctx context.Context, fromTxid, toTxid chain.Txid) (
 	if oldestTxid := max(initial.OldestBase().Txid, initial.Horizon.Txid); toTxid < oldestTxid {
 		return Report{}, failure.Errorf(failure.PointExpired, "to_txid is %d, but the backup of tenant %q starts at txid %d", toTxid, initial.Name, oldestTxid)
 	}
+	head, _ := t.StoredHead()
+	defer func() { t.recordVerifyCall(ctx, head, report, err) }()
 	var history *repair.HistoryRequest
-	err := t.runExplicit(ctx, nil, func(context.Context) error {
+	err = t.runExplicit(ctx, nil, func(context.Context) error {
 		history = t.history.RequestCheck(txids)
 		t.planner.Preempt(t.locks.history)
 		return nil
@@ -55,6 +59,17 @@ func (t *Tenant) VerifyRange(ctx context.Context, fromTxid, toTxid chain.Txid) (
 		return Report{}, err
 	}
 	return t.reporter.CompleteReport(ctx, check.Findings)
+}
+
+// recordVerifyCall records the outcome of a request, which has checked the backup at least up to head.
+func (t *Tenant) recordVerifyCall(ctx context.Context, head chain.Position, report Report, err error) {
+	if err == nil && len(report.Damaged) > 0 {
+		first := report.Damaged[0]
+		err = failure.Errorf(first.Code, "the count of damaged objects is %d, and the first is: %s", len(report.Damaged), first.Message)
+	} else if err == nil && !report.Protected {
+		err = failure.Errorf(failure.ObjectMissing, "the chain is broken, and could not be repaired")
+	}
+	t.resources.RecordRestore(scheduler.WithClass(ctx, scheduler.Explicit), adminapi.CheckVerifyCall, head.Txid, head, err)
 }
 
 // RecoverFromManifest ends a loss as far as the segments of encodedCopy, a stored copy of the manifest, allow.

@@ -153,7 +153,7 @@ func (h *HistoryChecker) repairBatch(ctx context.Context, batch *verify.Batch, f
 		return err
 	}
 	maps.Copy(all, grown.Findings)
-	countDamage(v.Tenant, grown.Findings)
+	countDamage(ctx, v.Tenant, grown.Findings)
 	// A concurrent check may have repaired some while this one waited for the lock.
 	findings, m := maps.Clone(grown.Findings), v.Committer.Manifest()
 	for _, object := range found.Objects {

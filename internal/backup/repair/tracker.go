@@ -268,13 +268,13 @@ func (t *Tracker) storeConfirmed(ctx context.Context, found scrub.Result) error 
 	if err := t.writeManifest(ctx, nil, nil, nil); err != nil {
 		return err
 	}
-	t.countHistoryDamage(history)
+	t.countHistoryDamage(ctx, history)
 	return nil
 }
 
 // countHistoryDamage raises the alert for the new damage in found, whose repair may take long or fail.
 // It follows the write of the manifest, which shows that no successor has collected those objects.
-func (t *Tracker) countHistoryDamage(found scrub.Result) {
+func (t *Tracker) countHistoryDamage(ctx context.Context, found scrub.Result) {
 	m, uncounted := t.Repairer.Committer.Manifest(), verify.Findings{}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -287,7 +287,7 @@ func (t *Tracker) countHistoryDamage(found scrub.Result) {
 		}
 		t.countedKeys[object.Key], uncounted[object.Key] = true, found.Findings[object.Key]
 	}
-	countDamage(t.Repairer.Tenant, uncounted)
+	countDamage(ctx, t.Repairer.Tenant, uncounted)
 }
 
 // recordLatestDamage stores what a verification has found, so that a crash before its repair does not forget it.
@@ -306,7 +306,7 @@ func (t *Tracker) recordHistoryDamage(ctx context.Context, found scrub.Result, u
 	if err := t.recordDamage(ctx, found, t.addHistoryDamage, unreported); err != nil {
 		return err
 	}
-	t.countHistoryDamage(found)
+	t.countHistoryDamage(ctx, found)
 	return nil
 }
 

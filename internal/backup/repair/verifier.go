@@ -18,6 +18,7 @@ import (
 	"bilberry.dev/bilberry/internal/backup/scheduler"
 	"bilberry.dev/bilberry/internal/backup/scrub"
 	"bilberry.dev/bilberry/internal/backup/verify"
+	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
@@ -94,7 +95,7 @@ func (v *Verifier) auditRecords(ctx context.Context) (recordErr, err error) {
 	healed := verify.Findings{}
 	recordErr = scrub.RunChecks(ctx, healed, v.Healer.healManifest, v.Healer.healName, v.Healer.auditTimeRecord)
 	if err = v.checkOwnership(ctx); err == nil {
-		countDamage(v.Tenant, healed)
+		countDamage(ctx, v.Tenant, healed)
 	}
 	return recordErr, err
 }
@@ -338,7 +339,7 @@ func (v *Verifier) resolveFindings(
 	}
 	counted := maps.Clone(all)
 	maps.DeleteFunc(counted, func(key string, _ *failure.Error) bool { return older.Findings[key] != nil })
-	countDamage(v.Tenant, counted)
+	countDamage(ctx, v.Tenant, counted)
 	needsRepair := len(found.Findings) > 0 || v.Committer.Manifest().Protection() == manifest.Unrepairable
 	if hasHealedRecord && scheduler.IsExplicit(ctx) && !needsRepair {
 		if err := v.StartGeneration(ctx); err != nil {
@@ -448,13 +449,14 @@ func (v *Verifier) recordVerification(ctx context.Context, verifiedAt chain.Time
 	})
 }
 
-func countDamage(tenant *resources.Tenant, findings verify.Findings) {
+func countDamage(ctx context.Context, tenant *resources.Tenant, findings verify.Findings) {
 	if len(findings) == 0 {
 		return
 	}
 	for key, damage := range findings {
 		tenant.NewLogger().Error("verification found a damaged object", "key", tenant.Store.BucketKey(key), "error", damage)
 	}
+	tenant.RecordVerification(ctx, adminapi.CheckObjects, nil, findings.GetFirstError())
 	tenant.Counters.Repairs.Add(1)
 	tenant.Counters.DamagedObjects.Add(int64(len(findings)))
 }

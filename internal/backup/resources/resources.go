@@ -10,6 +10,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/backup/scheduler"
+	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/vfs"
@@ -32,7 +33,9 @@ type Node struct {
 	// FindCutoff decides what has expired, and FindLifetimeCutoff which forks are deleted.
 	FindCutoff, FindLifetimeCutoff clock.CutoffFinder
 	FS                             vfs.FS
-	Counters                       Counters
+	// OnVerification may be nil.
+	OnVerification func(adminapi.Verification)
+	Counters       Counters
 }
 
 // IsFutureTime reports whether a clock has jumped back since it gave recordedTime.

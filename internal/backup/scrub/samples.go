@@ -10,6 +10,7 @@ import (
 	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/backup/scheduler"
 	"bilberry.dev/bilberry/internal/backup/verify"
+	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
@@ -27,6 +28,7 @@ func (s *Scrubber) RestoreSamplePoints(
 	}
 	reader, err := restore.Open(ctx, s.Tenant.DataStore, s.Tenant.ID)
 	if err != nil {
+		s.Tenant.RecordRestore(ctx, adminapi.CheckRestore, ranges[len(ranges)-1].ToTxid, chain.Position{}, err)
 		return nil, findings.AddDamage(err)
 	}
 	sampled := ranges[rand.N(len(ranges))]
@@ -46,7 +48,8 @@ func (s *Scrubber) RestoreSamplePoints(
 	var mutex sync.Mutex
 	for _, txid := range slices.Compact(txids) {
 		checks = append(checks, func(ctx context.Context, findings verify.Findings) error {
-			result, err := verifySample(ctx, reader, txid, options, slices.Contains(moreTxids, txid))
+			result, check, err := verifySample(ctx, reader, txid, options, slices.Contains(moreTxids, txid))
+			s.Tenant.RecordRestore(ctx, check, txid, result.Position, err)
 			if errors.Is(err, restore.ErrChecksumMismatch) {
 				mutex.Lock()
 				defer mutex.Unlock()

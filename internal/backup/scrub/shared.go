@@ -8,6 +8,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/backup/scheduler"
+	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/store/blockcache"
 )
@@ -21,23 +22,24 @@ const (
 // only pages that it has changed, unless isSuspect is set: its source verifies the others once for all its forks.
 func verifySample(
 	ctx context.Context, reader *restore.Reader, txid chain.Txid, options restore.Options, isSuspect bool,
-) (restore.Result, error) {
+) (restore.Result, adminapi.VerificationCheck, error) {
 	// Only a repair makes a point outlast an ancestor that nothing pins. A fork without its name may still await its pin.
 	options.RequirePins = reader.Manifest().PendingName == nil
 	if reader.Manifest().IsShared() && !isSuspect && !scheduler.IsExplicit(ctx) {
-		if err := readChangedPages(ctx, reader, txid, options.RequirePins); !errors.Is(err, restore.ErrNeedsFullRestore) {
-			return restore.Result{}, err
+		position, err := reader.Resolve(ctx, chain.AtTxid(txid))
+		if err == nil {
+			err = readChangedPages(ctx, reader, position, options.RequirePins)
+		}
+		if !errors.Is(err, restore.ErrNeedsFullRestore) {
+			return restore.Result{Position: position}, adminapi.CheckPageSample, err
 		}
 	}
-	return reader.Verify(ctx, chain.AtTxid(txid), options)
+	result, err := reader.Verify(ctx, chain.AtTxid(txid), options)
+	return result, adminapi.CheckRestore, err
 }
 
-func readChangedPages(ctx context.Context, reader *restore.Reader, txid chain.Txid, requiresPins bool) error {
-	position, err := reader.Resolve(ctx, chain.AtTxid(txid))
-	if err != nil {
-		return err
-	}
-	changed, err := reader.ListChangedPages(ctx, reader.Manifest().OldestBase().Txid, txid)
+func readChangedPages(ctx context.Context, reader *restore.Reader, position chain.Position, requiresPins bool) error {
+	changed, err := reader.ListChangedPages(ctx, reader.Manifest().OldestBase().Txid, position.Txid)
 	if err != nil {
 		return err
 	}

@@ -120,7 +120,7 @@ func (l *Log) HandlePeers(server *peer.Server) {
 	l.copyMethod.Handle(server, func(_ context.Context, request copyRequest) (struct{}, error) {
 		return struct{}{}, l.spoolRecord(request.Record, request.Priority)
 	})
-	l.flushMethod.Handle(server, func(ctx context.Context, _ struct{}) (struct{}, error) { return struct{}{}, l.flushSpool(ctx) })
+	l.flushMethod.Handle(server, func(ctx context.Context, _ struct{}) (struct{}, error) { return struct{}{}, l.Flush(ctx) })
 }
 
 func (l *Log) spoolRecord(line []byte, priority Priority) error {

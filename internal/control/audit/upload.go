@@ -25,8 +25,8 @@ const (
 	expiryInterval = time.Hour
 )
 
-// flushSpool returns nil once the store has every record that was spooled before the call.
-func (l *Log) flushSpool(ctx context.Context) error {
+// Flush returns nil once the store has every record that was spooled before the call.
+func (l *Log) Flush(ctx context.Context) error {
 	if !l.uploadMutex.LockUnlessCancelled(ctx) {
 		return ctx.Err()
 	}
@@ -58,7 +58,7 @@ var errNotUpgraded = failure.Errorf(failure.Conflict, "the audit log is in the s
 func (l *Log) uploadRecords(ctx context.Context) {
 	for isFailing := false; contextutil.Sleep(ctx, uploadDelay); {
 		l.hasRecords.Reset()
-		err := l.flushSpool(ctx)
+		err := l.Flush(ctx)
 		if err != nil && !isFailing && ctx.Err() == nil {
 			slog.Warn("audit records wait on this node's disk", "error", err)
 		}
@@ -110,7 +110,7 @@ func (l *Log) ReadPage(ctx context.Context, query adminapi.AuditQuery, cursor st
 func (l *Log) flushAllNodes(ctx context.Context) (unconfirmed []string) {
 	ctx, cancel := context.WithTimeout(ctx, flushTimeout)
 	defer cancel()
-	waitForOwn := parallel.Start(func() (struct{}, error) { return struct{}{}, l.flushSpool(ctx) })
+	waitForOwn := parallel.Start(func() (struct{}, error) { return struct{}{}, l.Flush(ctx) })
 	unconfirmed = cluster.NotifyOtherNodes(ctx, l.Membership, l.flushMethod, struct{}{})
 	if _, err := waitForOwn(); err != nil {
 		unconfirmed = append(unconfirmed, l.Config.NodeID)
@@ -123,7 +123,7 @@ func (l *Log) Close() {
 	l.tasks.Close()
 	ctx, cancel := context.WithTimeout(context.Background(), flushTimeout)
 	defer cancel()
-	if err := l.flushSpool(ctx); err != nil {
+	if err := l.Flush(ctx); err != nil {
 		slog.Warn("audit records stay on this node's disk until its next start", "error", err)
 	}
 	l.spool.close()

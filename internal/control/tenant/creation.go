@@ -228,6 +228,7 @@ func (c *creation) commitCreation(ctx context.Context) error {
 	}
 	c.tenant.backup.Store(tenantBackup)
 	c.tenant.startFeed()
+	c.tenant.usage.MarkChanged()
 	c.tenant.host.registry.changes.recordChange(c.tenant.id)
 	return action.MarkPartialEffect(c.executor.local.RemoveCreationMarker())
 }

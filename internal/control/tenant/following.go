@@ -147,6 +147,7 @@ func (t followedTenant) WritePages(ctx context.Context, sizeBytes int64, use fun
 		if !t.admitsSessions() || t.requests.isReadOnly() {
 			return t.requests.newPausedError()
 		}
+		defer func(previous chain.Txid) { t.usage.CountCommits(int64(pages.Position().Txid-previous), 0) }(pages.Position().Txid)
 		return action.MarkTransient(use(pages))
 	})
 }

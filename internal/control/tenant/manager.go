@@ -28,6 +28,7 @@ import (
 	"bilberry.dev/bilberry/internal/control/packcache"
 	"bilberry.dev/bilberry/internal/control/placement"
 	"bilberry.dev/bilberry/internal/control/routing"
+	"bilberry.dev/bilberry/internal/control/usage"
 	"bilberry.dev/bilberry/internal/log/nodelog"
 	"bilberry.dev/bilberry/internal/log/replication"
 	"bilberry.dev/bilberry/internal/log/stream"
@@ -59,6 +60,7 @@ type Options struct {
 	Log        *nodelog.Log
 	Stream     *stream.Writer
 	Backups    *backup.Service
+	Usage      *usage.Meter
 	// KnownVersions is what the data directory has recorded. It is not modified.
 	KnownVersions ManifestVersions
 	// SaveVersions records Manager.ListManifestVersions in the data directory now, unless its disk fails.

@@ -53,6 +53,7 @@ func (t *Tenant) newEngineOptions() engine.Options {
 		AllowsNewFunctions:         t.host.isUpgraded,
 		WritesSummaries:            t.host.isUpgraded,
 		AdmitCommit:                t.admitCommit,
+		OnCommit:                   func(rowCount int64) { t.usage.CountCommits(1, rowCount) },
 		AdmitLargeCommit: func(sizeBytes int64) (func(), error) {
 			return t.host.writes.AdmitLargeCommit(t.log, sizeBytes)
 		},

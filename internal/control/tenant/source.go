@@ -113,7 +113,10 @@ func (s source) ReleaseLog(through chain.Txid) {
 	s.host.registry.changes.maintenance.addTenant(s.id)
 }
 
-func (s source) OnManifestChanged() { s.host.registry.changes.recordChange(s.id) }
+func (s source) OnManifestChanged() {
+	s.host.registry.changes.recordChange(s.id)
+	s.usage.MarkChanged()
+}
 
 func (s source) Directory() string { return s.executor.local.GetDirectory() }
 

@@ -14,6 +14,7 @@ import (
 	"bilberry.dev/bilberry/internal/control/action"
 	"bilberry.dev/bilberry/internal/control/follow"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
+	"bilberry.dev/bilberry/internal/control/usage"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/log/nodelog"
 )
@@ -40,6 +41,7 @@ type Tenant struct {
 	database  *database
 	retention *logRetention
 	dormancy  dormancyTimer
+	usage     *usage.Account
 
 	restores, rebalancing taskExclusion
 	restoreRecords        restoreRecords
@@ -64,6 +66,7 @@ func newTenant(owner *executor, name string) *Tenant {
 	}
 	tenant.database = &database{executor: owner, name: name, share: tenant.share, getBackup: tenant.getBackup}
 	tenant.retention = &logRetention{executor: owner, log: tenant.log, database: tenant.database}
+	tenant.usage = owner.host.Usage.OpenAccount(&usageSubject{tenant: tenant})
 	owner.setTenant(tenant)
 	return tenant
 }

@@ -18,6 +18,7 @@ import (
 // relative to the store prefix; the API converts them to bucket keys.
 type Backend interface {
 	SourceBackend
+	ReportBackend
 	PurgeBackend
 	// PlaceTenant returns the node that should own a new tenant, which is none of the excluded node ids.
 	PlaceTenant(ctx context.Context, excluded []string) (peer.Address, error)

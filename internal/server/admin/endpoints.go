@@ -11,7 +11,7 @@ const viewer, support, admin, root = adminapi.RoleViewer, adminapi.RoleSupport, 
 
 // ListEndpoints returns the admin routes. Each has its entry in openapi.yaml.
 func (h *Handler) ListEndpoints() []gateway.Endpoint {
-	return slices.Concat(h.listTenantEndpoints(), h.listClusterEndpoints(), h.listStaffEndpoints())
+	return slices.Concat(h.listTenantEndpoints(), h.listClusterEndpoints(), h.listReportEndpoints(), h.listStaffEndpoints())
 }
 
 func (h *Handler) listTenantEndpoints() []gateway.Endpoint {

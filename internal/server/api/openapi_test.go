@@ -95,6 +95,7 @@ func TestOpenAPISchemasHaveExactlyTheFieldsOfTheWireTypes(t *testing.T) {
 		adminapi.RevertRequest{}, adminapi.RevertResult{}, adminapi.RestoreTableRequest{}, adminapi.RestoreTableResult{},
 		adminapi.CutoverRequest{}, adminapi.CutoverResult{}, adminapi.AgentTokenRequest{}, adminapi.AgentTokenList{},
 		adminapi.StaffTokenRequest{}, adminapi.StaffTokenList{}, adminapi.StaffRevokeRequest{}, adminapi.Caller{}, adminapi.AuditPage{},
+		adminapi.UsageReport{}, adminapi.TenantUsageReport{}, adminapi.VerificationPage{},
 		adminapi.PurgeRequest{}, adminapi.PurgeResult{}, adminapi.RemoveNodeRequest{}, adminapi.RemoveNodeResult{}, adminapi.CommitList{}, adminapi.DiffPage{},
 	} {
 		wireType := reflect.TypeOf(value)

@@ -17,6 +17,7 @@ var routesByRole = map[adminapi.Role][]string{
 	adminapi.RoleViewer: {
 		"get_status", "resolve_point", "list_commits", "list_generations", "list_forks", "list_marks", "list_tenants", "list_nodes",
 		"get_positions", "get_fleet", "get_operation", "get_caller", "read_audit_log",
+		"list_usage", "get_usage", "list_verifications", "list_tenant_verifications",
 	},
 	adminapi.RoleSupport: {
 		"pipeline_v2", "pipeline_v3", "cursor_v3", "pipeline_protobuf", "cursor_protobuf",

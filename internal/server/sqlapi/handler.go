@@ -17,6 +17,8 @@ type Tenant interface {
 	gateway.Tenant
 	// GetOwnership returns the same value for as long as this node owns the tenant without interruption.
 	GetOwnership() *engine.Ownership
+	// CountRequest adds a request to the tenant's usage.
+	CountRequest()
 	OpenSession(ctx context.Context, readOnly bool) (*engine.Session, error)
 	// OpenPastSession waits like ResolvePoint, and starts a read-only session at point.
 	OpenPastSession(ctx context.Context, point chain.Point) (*engine.Session, error)

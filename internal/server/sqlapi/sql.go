@@ -10,7 +10,7 @@ import (
 )
 
 // serveSQL builds the Target of every SQL transport.
-func (h *Handler) serveSQL(c *gateway.Call, tenant Tenant, serve func(context.Context, hrana.Target) error) error {
+func (h *Handler) serveSQL(c *gateway.Call, tenant Tenant, serve func(context.Context, hrana.Target) error) (err error) {
 	if c.OnlyAuthorizes {
 		return h.answerAuthorization(c, tenant)
 	}
@@ -22,6 +22,11 @@ func (h *Handler) serveSQL(c *gateway.Call, tenant Tenant, serve func(context.Co
 	if err != nil {
 		return err
 	}
+	defer func() {
+		if !gateway.IsMisrouted(err) { // The owner counts such a request.
+			tenant.CountRequest()
+		}
+	}()
 	target := hrana.Target{
 		Memory:     &c.Memory,
 		Decoding:   &c.Decoding,

@@ -112,8 +112,11 @@ func (f *mainFile) CommitPhaseTwo() error {
 		return f.files.recordError(err)
 	}
 	defer release()
+	var rowCount int64
 	if f.takeChanges != nil {
-		f.transaction.SetChanges(f.takeChanges())
+		var changes string
+		changes, rowCount = f.takeChanges()
+		f.transaction.SetChanges(changes)
 	}
 	// A rebuild resets the counter by which FTS5 detects another connection's change of an option.
 	txid, err := f.database.commits.trackCommit(f.txid, f.hasChangedSearchOption, func() (chain.Txid, error) {
@@ -122,6 +125,9 @@ func (f *mainFile) CommitPhaseTwo() error {
 	})
 	if err != nil {
 		return f.files.recordError(err)
+	}
+	if onCommit := f.database.options.OnCommit; onCommit != nil {
+		onCommit(rowCount)
 	}
 	// SQLite can poll for an interruption once more after the commit, and would then fail the statement.
 	f.ignoreInterruption()

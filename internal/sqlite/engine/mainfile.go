@@ -30,7 +30,7 @@ type mainFile struct {
 	// getContext returns the context that ends a read of an absent page.
 	getContext func() context.Context
 	// takeChanges, if not nil, describes the transaction that is committing.
-	takeChanges func() string
+	takeChanges func() (encoded string, rowCount int64)
 
 	level       vfs.LockLevel
 	isClosed    bool

@@ -267,14 +267,17 @@ func (c *connection) hasRolledBackStatement(statement *sqlite3.Stmt) bool {
 }
 
 // takeChanges returns the changes of the transaction that is committing, or "" if the cluster cannot store them yet.
-func (c *connection) takeChanges() string {
+func (c *connection) takeChanges() (encoded string, rowCount int64) {
 	if !c.database.options.WritesSummaries() {
-		return ""
+		return "", 0
 	}
 	c.countSchemaChange()
 	// VACUUM changes the schema cookie, and no definition.
 	isVacuum := c.current != nil && c.current.keyword == keywordVacuum
-	return c.rows.tally.takeChanges(!isVacuum && c.header.getSchemaCookie() != c.files.main.writtenHeader.getSchemaCookie())
+	for _, entry := range c.rows.tally.entries {
+		rowCount += int64(entry.GetTotal())
+	}
+	return c.rows.tally.takeChanges(!isVacuum && c.header.getSchemaCookie() != c.files.main.writtenHeader.getSchemaCookie()), rowCount
 }
 
 func (h cachedHeader) getSchemaCookie() [4]byte { return [4]byte(h.schemaFields[:]) }

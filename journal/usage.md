@@ -1,0 +1,21 @@
+# Usage and verification records
+
+Billing needs counts that survive moves and crashes, without a store request for each tenant. An auditor needs every verification, where the manifest had only the time of the last.
+
+| Option for usage | Result |
+|-|-|
+| Counters in the manifest | A write for each tenant and interval, no periods, and nothing after expiry |
+| Sum the commit log | Exact for commits, but it has no reads, expires with retention, and takes requests for each tenant |
+| One object for each node and hour, overwritten | A delayed PUT moves it back, and it needs its own mirroring and expiry |
+| One record for each tenant in the audit log's mechanism | Two fsyncs for each tenant and interval |
+| **Batches in that mechanism** | Chosen. It already has the second copy, merging, expiry, mirroring and the removal of duplicates. |
+
+A checkpoint every 30 s bounds the loss, but a month of them is 86,400 entries for an active tenant. So each process also writes one summary an hour, 720 a month, into a second log. A report takes an hour of a process from its summary if all parts are there, and otherwise from its checkpoints. A small record that opens the hour tells it where a summary is missing. A checkpoint is never repeated after an error, since it may still land; a summary is, because its parts are numbered.
+
+Counts are attributed to the tenant's first use in the interval, not to the checkpoint's time. With the latter, a report "until now" would miss what its own flush has just written.
+
+Sizes come from the manifest and the stream's tail in memory. The manifest does not hold the size of archived generations; a new field would miss every existing archive, so an owner reads each archive once.
+
+FIGURES
+
+Verifications are one record each, since the log's index finds a tenant's. They are appended in the background, because a restore that finds damage runs while the position is frozen.
