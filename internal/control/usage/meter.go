@@ -104,7 +104,7 @@ func (m *Meter) writeRecords(ctx context.Context, isLast bool) error {
 	err := m.announceHours(ctx)
 	// A failed append may still reach the store, so it is not repeated.
 	for part := range slices.Chunk(entries, maxEntriesPerRecord) {
-		err = errors.Join(err, m.appendBatch(ctx, m.Checkpoints, actionCheckpoint, batch{Entries: part}))
+		err = errors.Join(err, m.appendBatch(ctx, m.Checkpoints, actionCheckpoint, batch{Entries: encodeEntries(part)}))
 	}
 	endedBefore := truncateTime(m.lastCheckpoint, summaryInterval)
 	if isLast {
@@ -159,7 +159,8 @@ func (m *Meter) summarizeHours(ctx context.Context, endedBefore chain.Time) erro
 		entries := slices.SortedFunc(maps.Values(m.hours[start].sums), func(a, b entry) int { return slices.Compare(a.ID[:], b.ID[:]) })
 		parts := slices.Collect(slices.Chunk(entries, maxEntriesPerRecord))
 		for index, part := range parts {
-			if err := m.appendBatch(ctx, m.Summaries, actionSummary, batch{Hour: start, Part: index, PartCount: len(parts), Entries: part}); err != nil {
+			content := batch{Hour: start, Part: index, PartCount: len(parts), Entries: encodeEntries(part)}
+			if err := m.appendBatch(ctx, m.Summaries, actionSummary, content); err != nil {
 				return err
 			}
 		}

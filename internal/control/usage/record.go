@@ -38,22 +38,23 @@ type batch struct {
 	// Part, from 0, identifies one of the PartCount records of a summary, which may be appended more than once.
 	Part      int     `json:"part,omitempty"`
 	PartCount int     `json:"part_count,omitempty"`
-	Entries   []entry `json:"entries,omitempty"`
+	// Entries is the result of encodeEntries. As JSON they took three times the bytes, and most of a report's time.
+	Entries []byte `json:"entries,omitempty"`
 }
 
 // entry is the usage of one tenant in a checkpoint or a summary.
 type entry struct {
-	ID      chain.TenantID `json:"id"`
-	Name    string         `json:"name"`
-	Account string         `json:"account,omitempty"`
+	ID      chain.TenantID
+	Name    string
+	Account string
 	// Time is the tenant's first use since the previous checkpoint. It decides the hour and the period of the counts.
-	Time chain.Time `json:"time"`
+	Time chain.Time
 	// Epoch is that of the tenant's ownership. It orders the Sizes of different owners.
-	Epoch       uint64               `json:"epoch"`
-	Requests    int64                `json:"requests,omitempty"`
-	Commits     int64                `json:"commits,omitempty"`
-	RowsWritten int64                `json:"rows_written,omitempty"`
-	Sizes       *adminapi.UsageSizes `json:"sizes,omitempty"`
+	Epoch       uint64
+	Requests    int64
+	Commits     int64
+	RowsWritten int64
+	Sizes       *adminapi.UsageSizes
 }
 
 func (e entry) getCounts() adminapi.UsageCounts {

@@ -1,6 +1,7 @@
 package usage
 
 import (
+	"sync"
 	"bytes"
 	"cmp"
 	"context"
@@ -24,7 +25,6 @@ const (
 	maxRecordDelay = 10 * time.Minute
 	// sizeLookback is the time before a period in which each tenant has reported its sizes.
 	sizeLookback   = sizeInterval + 2*summaryInterval
-	recordPageSize = 20000
 )
 
 // processHour identifies a summary.
@@ -38,8 +38,6 @@ type reportReader struct {
 	store    objectstore.Store
 	query    adminapi.UsageQuery
 	from, to chain.Time
-	// filter is text that every batch with a selected entry contains.
-	filter []byte
 
 	sums entrySums
 	// unsummarized has the hours that were opened and lack a whole summary so far, with the parts that were read.
@@ -74,11 +72,8 @@ func ReadReport(
 		}, time.Time.Compare))
 	}
 	reader := reportReader{
-		store: store, query: query, from: convert(report.FromTime), to: convert(report.ToTime), filter: []byte(cmp.Or(query.Name, query.Prefix)),
+		store: store, query: query, from: convert(report.FromTime), to: convert(report.ToTime),
 		sums: entrySums{}, unsummarized: map[processHour]map[int][]entry{}, isSummarized: map[processHour]bool{},
-	}
-	if query.ID != (chain.TenantID{}) {
-		reader.filter = []byte(query.ID.String())
 	}
 	if err := reader.readSummaries(ctx); err != nil {
 		return report, err
@@ -91,39 +86,31 @@ func ReadReport(
 	return report, nil
 }
 
-// readRecords calls visit once for each record of kind from first to last, and of process unless that is empty.
+// readRecords calls visit for one record of kind at a time, from first to last, and of process unless that is empty.
+// entries has those that the query selects.
 func (r *reportReader) readRecords(
-	ctx context.Context, kind *layout.Kind, process string, first, last chain.Time, visit func(adminapi.AuditRecord) error,
+	ctx context.Context, kind *layout.Kind, process string, first, last chain.Time, visit func(_ adminapi.AuditRecord, _ batch, entries []entry),
 ) error {
+	var mutex sync.Mutex
 	query := adminapi.AuditQuery{Holder: process, FromTime: new(first.AsTime()), ToTime: new(last.AsTime())}
-	for cursor := ""; ; {
-		page, err := auditstore.ReadPage(ctx, auditstore.Store{Store: r.store, Kind: kind}, query, cursor, recordPageSize)
-		if err != nil {
-			return err
+	damagedKeys, err := auditstore.VisitRecords(ctx, auditstore.Store{Store: r.store, Kind: kind}, query, func(record adminapi.AuditRecord) error {
+		var content batch
+		decodeErr := json.Unmarshal(record.Details, &content)
+		entries, err := decodeEntries(content.Entries, r.isSelected)
+		if err = cmp.Or(decodeErr, err); err != nil {
+			return fmt.Errorf("usage record %s: %w", record.ID, err)
 		}
-		for _, record := range page.Records {
-			if err := visit(record); err != nil {
-				return fmt.Errorf("usage record %s: %w", record.ID, err)
-			}
-		}
-		if cursor, r.damagedKeys = page.NextCursor, append(r.damagedKeys, page.DamagedObjects...); cursor == "" {
-			return nil
-		}
-	}
+		mutex.Lock()
+		defer mutex.Unlock()
+		visit(record, content, entries)
+		return nil
+	})
+	r.damagedKeys = append(r.damagedKeys, damagedKeys...)
+	return err
 }
 
-// decodeBatch keeps only the selected entries.
-func (r *reportReader) decodeBatch(details []byte) (content batch, err error) {
-	if !bytes.Contains(details, r.filter) {
-		if header, _, hasEntries := bytes.Cut(details, []byte(`"entries":`)); hasEntries {
-			details = slices.Concat(header, []byte(`"entries":[]}`))
-		}
-	}
-	err = json.Unmarshal(details, &content)
-	content.Entries = slices.DeleteFunc(content.Entries, func(e entry) bool {
-		return !strings.HasPrefix(e.Name, r.query.Prefix) || cmp.Or(r.query.Name, e.Name) != e.Name || cmp.Or(r.query.ID, e.ID) != e.ID
-	})
-	return content, err
+func (r *reportReader) isSelected(id chain.TenantID, name []byte) bool {
+	return cmp.Or(r.query.ID, id) == id && bytes.HasPrefix(name, []byte(r.query.Prefix)) && (r.query.Name == "" || r.query.Name == string(name))
 }
 
 // addEntry takes only the sizes of an entry that precedes the period.
@@ -144,27 +131,25 @@ func (r *reportReader) isSplit(start chain.Time) bool {
 
 func (r *reportReader) readSummaries(ctx context.Context) error {
 	last := truncateTime(r.to, summaryInterval).Add(summaryInterval + maxRecordDelay)
-	return r.readRecords(ctx, layout.UsageSummary, "", r.from.Add(-sizeLookback), last, func(record adminapi.AuditRecord) error {
-		content, err := r.decodeBatch(record.Details)
+	return r.readRecords(ctx, layout.UsageSummary, "", r.from.Add(-sizeLookback), last, func(record adminapi.AuditRecord, content batch, entries []entry) {
 		hour := processHour{record.Holder, content.Hour}
-		if err != nil || r.isSummarized[hour] || hour.start >= r.to {
-			return err
+		if r.isSummarized[hour] || hour.start >= r.to {
+			return
 		}
 		if r.unsummarized[hour] == nil {
 			r.unsummarized[hour] = map[int][]entry{}
 		}
 		if record.Action != actionSummary || r.isSplit(hour.start) {
-			return nil
+			return
 		}
 		parts := r.unsummarized[hour]
-		if parts[content.Part] = content.Entries; len(parts) == content.PartCount {
+		if parts[content.Part] = entries; len(parts) == content.PartCount {
 			for _, next := range slices.Concat(slices.Collect(maps.Values(parts))...) {
 				r.addEntry(next)
 			}
 			delete(r.unsummarized, hour)
 			r.isSummarized[hour] = true
 		}
-		return nil
 	})
 }
 
@@ -180,17 +165,12 @@ func (r *reportReader) readCheckpoints(ctx context.Context) error {
 			onlyProcess = processes[start][0]
 		}
 		first, last := start.Add(-maxRecordDelay), min(start.Add(summaryInterval), r.to).Add(maxRecordDelay)
-		err := r.readRecords(ctx, layout.UsageCheckpoint, onlyProcess, first, last, func(record adminapi.AuditRecord) error {
-			if r.isSummarized[processHour{record.Holder, start}] {
-				return nil
-			}
-			content, err := r.decodeBatch(record.Details)
-			for _, next := range content.Entries {
-				if truncateTime(next.Time, summaryInterval) == start {
+		err := r.readRecords(ctx, layout.UsageCheckpoint, onlyProcess, first, last, func(record adminapi.AuditRecord, _ batch, entries []entry) {
+			for _, next := range entries {
+				if truncateTime(next.Time, summaryInterval) == start && !r.isSummarized[processHour{record.Holder, start}] {
 					r.addEntry(next)
 				}
 			}
-			return err
 		})
 		if err != nil {
 			return err
