@@ -16,6 +16,13 @@ Counts are attributed to the tenant's first use in the interval, not to the chec
 
 Sizes come from the manifest and the stream's tail in memory. The manifest does not hold the size of archived generations; a new field would miss every existing archive, so an owner reads each archive once.
 
-FIGURES
+`BenchmarkReadDay` reads a day of 20,000 tenants that are active in every hour, from memory, with every record stored twice, on a busy machine:
+
+| Version | Fleet | One tenant |
+|-|-|-|
+| Entries as JSON, read through the log's ordered pages, which read objects again | 6.6 s | 3.5 s |
+| Entries as varints, and each object read once, in parallel | 0.65 s | 0.45 s |
+
+I did not measure the two changes apart. The time grows with the period, and one tenant costs almost as much as all: daily summaries would be the next step.
 
 Verifications are one record each, since the log's index finds a tenant's. They are appended in the background, because a restore that finds damage runs while the position is frozen.

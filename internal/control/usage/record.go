@@ -36,8 +36,8 @@ type batch struct {
 	// Hour is the start of the hour of an actionOpen or actionSummary.
 	Hour chain.Time `json:"hour,omitempty"`
 	// Part, from 0, identifies one of the PartCount records of a summary, which may be appended more than once.
-	Part      int     `json:"part,omitempty"`
-	PartCount int     `json:"part_count,omitempty"`
+	Part      int `json:"part,omitempty"`
+	PartCount int `json:"part_count,omitempty"`
 	// Entries is the result of encodeEntries. As JSON they took three times the bytes, and most of a report's time.
 	Entries []byte `json:"entries,omitempty"`
 }

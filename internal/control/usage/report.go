@@ -1,7 +1,6 @@
 package usage
 
 import (
-	"sync"
 	"bytes"
 	"cmp"
 	"context"
@@ -10,6 +9,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
@@ -24,7 +24,7 @@ const (
 	// maxRecordDelay is the time after an hour within which its checkpoints and summaries are looked for.
 	maxRecordDelay = 10 * time.Minute
 	// sizeLookback is the time before a period in which each tenant has reported its sizes.
-	sizeLookback   = sizeInterval + 2*summaryInterval
+	sizeLookback = sizeInterval + 2*summaryInterval
 )
 
 // processHour identifies a summary.

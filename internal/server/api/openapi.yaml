@@ -376,6 +376,39 @@ paths:
         - *cursor
         - *limit
       responses: {"200": {description: One page., content: {application/json: {schema: {$ref: "#/components/schemas/AuditPage"}}}}, default: *error}
+  /v1/usage:
+    get:
+      operationId: list_usage
+      summary: Report each tenant's usage from from_time up to but excluding to_time, by default in the current month of UTC.
+      parameters:
+        - &period_from {name: from_time, in: query, schema: {type: string, format: date-time}}
+        - &period_to {name: to_time, in: query, schema: {type: string, format: date-time}}
+        - &any_tenant {name: tenant, in: query, description: Selects every tenant that has had this name., schema: {type: string}}
+        - {name: prefix, in: query, schema: {type: string}}
+        - *cursor
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100000, default: 100}}
+      responses: {"200": {description: One page., content: {application/json: {schema: {$ref: "#/components/schemas/UsageReport"}}}}, default: *error}
+  /v1/tenants/{name}/usage:
+    parameters: *tenant
+    get:
+      operationId: get_usage
+      summary: Report the usage of one tenant, as /v1/usage does.
+      parameters: [*name_or_id, *period_from, *period_to]
+      responses: {"200": {description: The usage., content: {application/json: {schema: {$ref: "#/components/schemas/TenantUsageReport"}}}}, default: *error}
+  /v1/verifications:
+    get:
+      operationId: list_verifications
+      summary: List the checks of all backups, oldest first. The times are inclusive. A page may be short or empty and still have next_cursor.
+      parameters: [*period_from, *period_to, *any_tenant, *cursor, *limit]
+      responses: &verification_page
+        {"200": {description: One page., content: {application/json: {schema: {$ref: "#/components/schemas/VerificationPage"}}}}, default: *error}
+  /v1/tenants/{name}/verifications:
+    parameters: *tenant
+    get:
+      operationId: list_tenant_verifications
+      summary: List the checks of one tenant's backup, as /v1/verifications does.
+      parameters: [*name_or_id, *period_from, *period_to, *cursor, *limit]
+      responses: *verification_page
   /v1/tenants/{name}/move:
     parameters: *tenant
     post:
@@ -764,6 +797,53 @@ components:
     Caller:
       type: object
       properties: {name: *string, role: {type: string, enum: [viewer, support, admin, root]}, expires_at: *optional_time}
+    TenantUsage:
+      type: object
+      properties:
+        name: *string
+        id: *hex
+        account: {type: string, description: The tenant whose owner token made this fork or its source.}
+        requests: {type: integer}
+        commits: {type: integer}
+        rows_written: {type: integer}
+        database_bytes: {type: integer, description: At the end of the period.}
+        backup_bytes: {type: integer, description: At the end of the period.}
+        deleted: *boolean
+    UsagePeriod:
+      type: object
+      properties:
+        from_time: *time
+        to_time: *time
+        error_bound_seconds: {type: number, description: The most activity that a crash of a node omits or that falls into the preceding period.}
+        unconfirmed_nodes: &unconfirmed_nodes {type: array, items: *string, description: Nodes that did not confirm the upload of their latest records.}
+        damaged_objects: &damaged_records {type: array, items: *string, description: Unreadable objects that may hold further records.}
+    TenantUsageReport:
+      allOf: [{$ref: "#/components/schemas/TenantUsage"}, {$ref: "#/components/schemas/UsagePeriod"}]
+    UsageReport:
+      allOf:
+        - {$ref: "#/components/schemas/UsagePeriod"}
+        - {type: object, properties: {tenants: {type: array, items: {$ref: "#/components/schemas/TenantUsage"}}, next_cursor: *string}}
+    VerificationPage:
+      type: object
+      properties:
+        verifications:
+          type: array
+          items:
+            type: object
+            properties:
+              time: *time
+              tenant: *string
+              tenant_id: *hex
+              node: *string
+              check: {type: string, enum: [restore, page_sample, objects, verify]}
+              requested: *boolean
+              txid: {type: integer}
+              checksum: *hex
+              result: {type: string, description: ok or an error code.}
+              message: *string
+        next_cursor: *string
+        unconfirmed_nodes: *unconfirmed_nodes
+        damaged_objects: *damaged_records
     AuditPage:
       type: object
       properties:

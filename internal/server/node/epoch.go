@@ -128,6 +128,7 @@ func (n *node) newTenantOptions(current *runningEpoch) tenant.Options {
 		Log:                current.log,
 		Stream:             current.Writer,
 		Backups:            current.backups,
+		Usage:              n.usage.Meter,
 		KnownVersions:      n.binding.ListManifestVersions(),
 		SaveVersions:       func() { n.saveStoreBinding(current.Writer) },
 		RecreateManifest: func(ctx context.Context, last *catalog.Verified) error {
@@ -157,6 +158,8 @@ func (n *node) newBackupOptions(current *runningEpoch) backup.Options {
 		MaxLogBytes:        n.config.MaxLogBytes,
 		Workers:            n.config.BackgroundWorkers,
 		BytesPerSecond:     n.config.BackgroundBandwidth,
+		OnVerification:     n.verifications.Record,
+		OnDormantCheck:     n.reportDormantSizes,
 		CPUShare:           n.scheduler.NewGroup(),
 	}
 }

@@ -33,6 +33,8 @@ import (
 	"bilberry.dev/bilberry/internal/control/storeguard"
 	"bilberry.dev/bilberry/internal/control/storeloss"
 	"bilberry.dev/bilberry/internal/control/tenant"
+	"bilberry.dev/bilberry/internal/control/usage"
+	"bilberry.dev/bilberry/internal/control/verificationlog"
 	"bilberry.dev/bilberry/internal/log/replication"
 	"bilberry.dev/bilberry/internal/server/api"
 	"bilberry.dev/bilberry/internal/server/console"
@@ -57,34 +59,36 @@ type node struct {
 	version string
 	clock   *clock.Bounded
 	// machineClock is what this node tells its peers, so that each of their readings is independent.
-	machineClock clock.Clock
-	readBoot     func() clock.Boot
-	timeRecorder *timerecord.Recorder
-	files        vfs.FS
-	resources    resource.Account
-	scheduler    *timeslice.Scheduler
-	startedAt    time.Time
-	store        *storeguard.Store
-	record       *storeguard.Watch
-	storeGate    *storeguard.Gate
-	location     *peer.Location
-	binding      *datadir.Binding
-	membership   *cluster.Membership
-	upgrade      cluster.FormatUpgrade
-	router       *routing.Router
-	placement    *placement.Policy
-	reassigner   *failover.Reassigner
-	detector     *health.Detector
-	failover     *failover.Coordinator
-	replication  *replication.Service
-	blockCache   *blockcache.Cache
-	packs        *packcache.Cache
-	blockedLogs  *acceptloss.BlockedLogs
-	storeCheck   storeCheck
-	faults       *faults.Monitor
-	rebuilder    *storeloss.Rebuilder
-	knownPurges  purge.KnownTenants
-	repeatedStop <-chan struct{}
+	machineClock  clock.Clock
+	readBoot      func() clock.Boot
+	timeRecorder  *timerecord.Recorder
+	files         vfs.FS
+	resources     resource.Account
+	scheduler     *timeslice.Scheduler
+	startedAt     time.Time
+	store         *storeguard.Store
+	record        *storeguard.Watch
+	storeGate     *storeguard.Gate
+	location      *peer.Location
+	binding       *datadir.Binding
+	membership    *cluster.Membership
+	upgrade       cluster.FormatUpgrade
+	router        *routing.Router
+	placement     *placement.Policy
+	reassigner    *failover.Reassigner
+	detector      *health.Detector
+	failover      *failover.Coordinator
+	replication   *replication.Service
+	blockCache    *blockcache.Cache
+	packs         *packcache.Cache
+	blockedLogs   *acceptloss.BlockedLogs
+	storeCheck    storeCheck
+	faults        *faults.Monitor
+	rebuilder     *storeloss.Rebuilder
+	knownPurges   purge.KnownTenants
+	repeatedStop  <-chan struct{}
+	usage         *usage.Service
+	verifications *verificationlog.Log
 	// requestLimits is set before the first epoch starts.
 	requestLimits *gateway.Limits
 
@@ -124,6 +128,7 @@ func Run(ctx context.Context, settings config.Config, version string, environmen
 	if err != nil {
 		return err
 	}
+	defer n.startReports(lifetime)()
 	services.Go(func() { _ = n.replication.Run(lifetime) })
 	go tlsFiles.watchFiles(lifetime) // A hung disk must not hold up the stop.
 	services.Go(func() { n.propagateMarks(lifetime) })
@@ -322,6 +327,8 @@ func (n *node) addPeerRoutes(publicHandler *api.Handler) http.Handler {
 	advanceMarkMethod.Handle(peers, n.advanceMark)
 	n.rebuilder.HandlePeers(peers)
 	n.packs.HandlePeers(peers)
+	n.usage.HandlePeers(peers)
+	n.verifications.HandlePeers(peers)
 	tenant.HandlePeers(peers, n.getManager)
 	purge.HandlePeers(peers, n.getPurgeService)
 	tenant.HandleDirectoryPeers(peers, n.membership.Directory, n.getManager)
