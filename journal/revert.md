@@ -50,3 +50,5 @@ A revert takes the own rows if that is exact, else the triggers, else a rebuild,
 ## One table
 
 The table is built with its indexes in the temporary database. Under the write lock SQLite copies its records and index entries in order. For 1.1 GB in 2 million rows with two indexes that is 11 of 50 s. Writing in many small transactions under a hidden name would shorten the pause, but a crash would leave a part, and the result would not have one `undo_txid`.
+
+A dry run first wrote the table and rolled it back, so opening the console's dialog stopped the tenant's writes. It now counts the orphans of the staged copy in a read transaction.

@@ -53,11 +53,22 @@ type ForeignKey struct {
 }
 
 // ListForeignKeys returns the foreign keys of the main database.
-func (s *Session) ListForeignKeys(ctx context.Context) (result []ForeignKey, err error) {
-	keys, err := listForeignKeys(func(sql string, visit func([]string) error) error {
+func (s *Session) ListForeignKeys(ctx context.Context) ([]ForeignKey, error) {
+	return s.describeForeignKeys(ctx, mainTables)
+}
+
+// ListForeignKeysWith returns the foreign keys that the main database would have with temporaryTable in place of its table of that name.
+func (s *Session) ListForeignKeysWith(ctx context.Context, temporaryTable string) ([]ForeignKey, error) {
+	hasName := "name = " + sqlite3.Quote(temporaryTable) + " COLLATE NOCASE"
+	return s.describeForeignKeys(ctx, mainTables+" AND NOT "+hasName+
+		" UNION ALL SELECT name, sql, 'temp' FROM temp.sqlite_schema WHERE type = 'table' AND "+hasName)
+}
+
+func (s *Session) describeForeignKeys(ctx context.Context, tables string) (result []ForeignKey, err error) {
+	keys, err := listForeignKeysAmong(func(sql string, visit func([]string) error) error {
 		_, err := s.Execute(ctx, &Statement{SQL: sql}, textRowWriter(visit))
 		return err
-	})
+	}, tables)
 	for _, key := range keys {
 		listed := ForeignKey{Child: key.child, Parent: key.parent, ChildColumns: key.childColumns, OrphanQuery: key.buildOrphanQuery()}
 		if !slices.Contains(key.parentColumns, "") {

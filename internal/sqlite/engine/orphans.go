@@ -29,20 +29,32 @@ type foreignKey struct {
 	parentColumns []string // "" for a column that the parent lacks
 	hasParent     bool
 	isDeferrable  bool // may be true for a key that is not
+	// childSchema and parentSchema are the databases of the two tables.
+	childSchema, parentSchema string
 }
 
-func listForeignKeys(source rowSource) (keys []*foreignKey, err error) {
-	const sql = `SELECT t.name, k."table", CAST(k.seq AS TEXT), k."from", CASE WHEN p.name NOTNULL THEN coalesce(
-			(SELECT name FROM builtin.pragma_table_xinfo(p.name, 'main')
+// mainTables selects the name, the definition and the database of each table.
+const mainTables = "SELECT name, sql, 'main' AS schema_name FROM main.sqlite_schema WHERE type = 'table'"
+
+func listForeignKeys(source rowSource) ([]*foreignKey, error) {
+	return listForeignKeysAmong(source, mainTables)
+}
+
+// listForeignKeysAmong takes a query with the columns of mainTables.
+func listForeignKeysAmong(source rowSource, tables string) (keys []*foreignKey, err error) {
+	sql := `SELECT t.name, k."table", CAST(k.seq AS TEXT), k."from", CASE WHEN p.name NOTNULL THEN coalesce(
+			(SELECT name FROM builtin.pragma_table_xinfo(p.name, p.schema_name)
 				WHERE name = k."to" COLLATE NOCASE OR k."to" ISNULL AND pk = k.seq + 1), '')
-			ELSE '' END, CAST(p.name NOTNULL AS TEXT), CAST(instr(lower(t.sql), 'deferred') > 0 AS TEXT)
-		FROM main.sqlite_schema t CROSS JOIN builtin.pragma_foreign_key_list(t.name, 'main') k
-		LEFT JOIN main.sqlite_schema p ON p.type = 'table' AND p.name = k."table" COLLATE NOCASE
-		WHERE t.type = 'table' ORDER BY t.name, k.id, k.seq`
+			ELSE '' END, CAST(p.name NOTNULL AS TEXT), CAST(instr(lower(t.sql), 'deferred') > 0 AS TEXT),
+			t.schema_name, coalesce(p.schema_name, '')
+		FROM (` + tables + `) t CROSS JOIN builtin.pragma_foreign_key_list(t.name, t.schema_name) k
+		LEFT JOIN (` + tables + `) p ON p.name = k."table" COLLATE NOCASE
+		ORDER BY t.name, k.id, k.seq`
 	err = source(sql, func(row []string) error {
 		if row[2] == "0" {
 			keys = append(keys, &foreignKey{
 				tablePair: tablePair{foldName(row[0]), foldName(row[1])}, hasParent: row[5] == "1", isDeferrable: row[6] == "1",
+				childSchema: row[7], parentSchema: row[8],
 			})
 		}
 		key := keys[len(keys)-1]
@@ -59,7 +71,7 @@ func (k *foreignKey) buildJoin(operator string) string {
 		// As in a foreign key, only the parent's affinity and collation apply.
 		matches = append(matches, "p."+sqlite3.QuoteIdentifier(k.parentColumns[index])+" = +c."+sqlite3.QuoteIdentifier(name))
 	}
-	return "main." + sqlite3.QuoteIdentifier(k.child) + " c " + operator + " main." + sqlite3.QuoteIdentifier(k.parent) +
+	return k.childSchema + "." + sqlite3.QuoteIdentifier(k.child) + " c " + operator + " " + k.parentSchema + "." + sqlite3.QuoteIdentifier(k.parent) +
 		" p ON " + strings.Join(matches, " AND ")
 }
 
@@ -70,7 +82,7 @@ func (k *foreignKey) buildOrphanQuery() string {
 		column := "c." + sqlite3.QuoteIdentifier(name)
 		values, conditions = append(values, "hex("+column+")"), append(conditions, column+" NOTNULL")
 	}
-	tables := "main." + sqlite3.QuoteIdentifier(k.child) + " c"
+	tables := k.childSchema + "." + sqlite3.QuoteIdentifier(k.child) + " c"
 	if !slices.Contains(k.parentColumns, "") {
 		tables = k.buildJoin("LEFT JOIN")
 		conditions = append(conditions, "p."+sqlite3.QuoteIdentifier(k.parentColumns[0])+" ISNULL")

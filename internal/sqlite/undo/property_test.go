@@ -272,8 +272,13 @@ func TestRestoredTableEqualsThePastOne(t *testing.T) {
 		}
 		for _, name := range names {
 			previous := h.readRows(true)
-			_, err := h.restoreTable(chain.Txid(txid), adminapi.RestoreTableRequest{Table: name, Replace: true, AllowOrphans: true})
+			request := adminapi.RestoreTableRequest{Table: name, Replace: true, AllowOrphans: true, DryRun: true}
+			preview, err := h.restoreTable(chain.Txid(txid), request)
 			require.NoError(t, err, name)
+			request.DryRun = false
+			report, err := h.restoreTable(chain.Txid(txid), request)
+			require.NoError(t, err, name)
+			require.Equal(t, report, preview)
 			require.Empty(t, listChanges(selectTable(h.readRows(true), name), selectTable(h.rowIDs[txid], name)), name)
 			if len(selectTable(previous, name)) > 0 { // A renamed table keeps the names of its indexes.
 				require.Equal(t, definitions[name], describe(name))

@@ -53,6 +53,12 @@ func RestoreTable(
 	attached := r.listAttachedObjects()
 	r.setError(r.past.err)
 
+	if request.DryRun && r.sourceIndex == nil {
+		r.execute("BEGIN")
+		r.previewTable(r.makePlan(r.readSchema("main")), attached)
+		outcome, err := r.finishWrite(r.getTxid(), true)
+		return r.report, outcome, err
+	}
 	undoTxid := r.beginWrite()
 	progress.Report(ctx, "write", 0, 0)
 	r.writeTable(r.makePlan(r.readSchema("main")), attached)
@@ -214,6 +220,27 @@ func (s *session) listCascadedEvents(table string) (events []string) {
 	return events
 }
 
+func (r *tableRestore) reportPlan(plan restorePlan) {
+	if plan.replaced != nil {
+		r.report.ReplacedRowCount = new(r.countRows(r.target))
+	}
+	for _, index := range plan.copiedIndexes {
+		r.report.SearchIndexes = append(r.report.SearchIndexes, index.name)
+	}
+	r.report.SearchIndexes = append(r.report.SearchIndexes, plan.rebuiltIndexes...)
+}
+
+// previewTable makes the report of writeTable for an ordinary table from its staged copy, without the write lock.
+func (r *tableRestore) previewTable(plan restorePlan, attached schema) {
+	if r.err != nil {
+		return
+	}
+	r.reportPlan(plan)
+	r.planAttachedObjects(plan, attached)
+	r.report.RowCount = r.copies[r.source.name].rowCount
+	r.report.OrphanCount = r.recordOrphans(r.target).countNew(r.listForeignKeys(r.target, true), r.request.AllowOrphans)
+}
+
 func (r *tableRestore) writeTable(plan restorePlan, attached schema) {
 	if r.err != nil {
 		return
@@ -221,8 +248,7 @@ func (r *tableRestore) writeTable(plan restorePlan, attached schema) {
 	orphans := r.recordOrphans(r.target)
 	sequence := max(r.past.readSequence(r.source.name), r.readSequence(r.target))
 	r.setError(r.past.err)
-	if plan.replaced != nil {
-		r.report.ReplacedRowCount = new(r.countRows(r.target))
+	if r.reportPlan(plan); plan.replaced != nil {
 		r.execute("DROP TABLE main." + quote(r.target))
 	}
 	if r.sourceIndex != nil {
@@ -231,21 +257,19 @@ func (r *tableRestore) writeTable(plan restorePlan, attached schema) {
 			r.rebuildSearchIndex(r.target)
 		}
 	} else {
-		r.writeOrdinaryTable(attached, sequence)
+		r.writeOrdinaryTable(plan, attached, sequence)
 	}
 	for _, index := range plan.copiedIndexes {
 		r.execute("DROP TABLE IF EXISTS main." + quote(index.name))
 		r.writeSearchIndex(index, index.name)
-		r.report.SearchIndexes = append(r.report.SearchIndexes, index.name)
 	}
 	for _, name := range plan.rebuiltIndexes {
 		r.rebuildSearchIndex(name)
-		r.report.SearchIndexes = append(r.report.SearchIndexes, name)
 	}
 	if r.sourceIndex != nil {
 		r.report.RowCount = r.countRows(r.target)
 	}
-	r.report.OrphanCount = orphans.countNew(r.request.AllowOrphans)
+	r.report.OrphanCount = orphans.countNew(r.listForeignKeys(r.target, false), r.request.AllowOrphans)
 }
 
 // countRows avoids a scan of an FTS5 table, which may be unable to list its rows or to read its content.
@@ -259,9 +283,11 @@ func (s *session) countRows(name string) int64 {
 	return s.queryInteger("SELECT count(*) FROM main." + quote(name))
 }
 
-func (r *tableRestore) writeOrdinaryTable(attached schema, sequence int64) {
-	live := r.readSchema("main")
-	create := func(object schemaObject, nameKinds ...string) string {
+// planAttachedObjects reports a free name for each index and trigger, and returns the statements that create them.
+func (r *tableRestore) planAttachedObjects(plan restorePlan, attached schema) (creations []string) {
+	live := slices.DeleteFunc(slices.Clone(plan.live), func(object schemaObject) bool { return isSameName(object.table, r.target) })
+	live = append(live, attached[0])
+	planObject := func(object schemaObject, nameKinds ...string) string {
 		name := object.name
 		if r.isRenamed() {
 			name = r.target + "_" + object.name
@@ -270,16 +296,27 @@ func (r *tableRestore) writeOrdinaryTable(attached schema, sequence int64) {
 			name = fmt.Sprintf("%s_%d", base, number)
 		}
 		if live = append(live, schemaObject{kind: object.kind, name: name}); name == object.name {
-			r.execute(object.qualify("main"))
+			creations = append(creations, object.qualify("main"))
 		} else {
-			r.execute(object.buildCreation("main", name))
+			creations = append(creations, object.buildCreation("main", name))
 		}
 		return name
 	}
-	r.execute(attached[0].qualify("main"))
-	live = append(live, attached[0])
 	for _, object := range attached.listAttached(kindIndex, r.target) {
-		r.report.Indexes = append(r.report.Indexes, create(object, kindTable, kindView, kindIndex))
+		r.report.Indexes = append(r.report.Indexes, planObject(object, kindTable, kindView, kindIndex))
+	}
+	for _, object := range attached.listAttached(kindTrigger, r.target) {
+		r.report.Triggers = append(r.report.Triggers, planObject(object, kindTrigger))
+	}
+	return creations
+}
+
+func (r *tableRestore) writeOrdinaryTable(plan restorePlan, attached schema, sequence int64) {
+	r.execute(attached[0].qualify("main"))
+	creations := r.planAttachedObjects(plan, attached)
+	indexCreations, triggerCreations := creations[:len(r.report.Indexes)], creations[len(r.report.Indexes):]
+	for _, creation := range indexCreations {
+		r.execute(creation)
 	}
 	staged := r.copies[r.source.name]
 	r.writeCopy(staged, r.target)
@@ -287,8 +324,8 @@ func (r *tableRestore) writeOrdinaryTable(attached schema, sequence int64) {
 	if hasKeyword(r.source.sql, "autoincrement") {
 		r.raiseSequence(r.target, sequence)
 	}
-	for _, object := range attached.listAttached(kindTrigger, r.target) {
-		r.report.Triggers = append(r.report.Triggers, create(object, kindTrigger))
+	for _, creation := range triggerCreations {
+		r.execute(creation)
 	}
 }
 

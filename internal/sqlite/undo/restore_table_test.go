@@ -100,6 +100,17 @@ func TestOrphansNeedPermission(t *testing.T) {
 	require.EqualValues(t, 1, d.requireRestore(request).OrphanCount)
 }
 
+func TestDryRunOfARestoreNeedsNoWriteLock(t *testing.T) {
+	d := openTenant(t, enginetest.Options{}, family+`; CREATE TABLE "it's"(id INTEGER PRIMARY KEY, parent REFERENCES "it's", p REFERENCES p);
+		INSERT INTO "it's" VALUES (1, NULL, NULL), (2, 1, NULL)`, `DELETE FROM "it's"; INSERT INTO p VALUES (3, 'c'); INSERT INTO c VALUES (30, 3)`)
+	d.run("BEGIN IMMEDIATE")
+	for table, expectedOrphanCount := range map[string]int64{"p": 1, "c": 0, "it's": 0} {
+		report, err := d.restoreTable(1, adminapi.RestoreTableRequest{Table: table, Replace: true, AllowOrphans: true, DryRun: true})
+		require.NoError(t, err)
+		require.Equal(t, []int64{2, expectedOrphanCount}, []int64{report.RowCount, report.OrphanCount}, table)
+	}
+}
+
 func TestVirtualTablesAreRestored(t *testing.T) {
 	d := openTenant(t, enginetest.Options{}, `CREATE VIRTUAL TABLE s USING fts5(body, content=''); INSERT INTO s(rowid, body) VALUES (7, 'word');
 		INSERT INTO s(s, rank) VALUES ('rank', 'bm25(2.0)'); CREATE VIRTUAL TABLE r USING rtree(id, a, b, +label); INSERT INTO r VALUES (1, 2, 3, 'x')`,
