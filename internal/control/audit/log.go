@@ -98,6 +98,8 @@ type Log struct {
 	recordCount atomic.Uint64
 	hasRecords  contextutil.Signal
 	uploadMutex contextutil.Mutex
+	// stalledSince is the start of the first upload since the last that succeeded, or nil.
+	stalledSince atomic.Pointer[time.Time]
 }
 
 // Start returns a Log, which uploads what an earlier process has left. The caller must Close it.
@@ -142,14 +144,18 @@ func (l *Log) AppendRecord(ctx context.Context, record adminapi.AuditRecord, pri
 	}
 	var writes sync.WaitGroup
 	var copyErr error
+	isInLocalFile, mayStore := false, l.Node.MayStoreRecords()
 	if l.LocalFileName != "" {
-		writes.Go(func() { l.appendToLocalFile(line) })
+		writes.Go(func() { isInLocalFile = l.appendToLocalFile(line) })
 	}
-	if l.Config.LogReplicas > 0 && l.Node.MayStoreRecords() {
-		writes.Go(func() { copyErr = l.copyRecord(ctx, copyRequest{Record: line, Priority: priority}) })
+	if l.Config.LogReplicas > 0 {
+		writes.Go(func() { copyErr = l.copyRecord(ctx, copyRequest{Record: line, Priority: priority}, mayStore) })
 	}
 	err = l.spoolRecord(line, priority)
 	writes.Wait()
+	if !mayStore && (err == nil || isInLocalFile) {
+		return nil // Until the upgrade ends, no replica need take a copy, and nothing empties the spool.
+	}
 	switch {
 	case failure.CodeOf(err) == failure.BacklogFull:
 		return err
@@ -163,14 +169,17 @@ func (l *Log) AppendRecord(ctx context.Context, record adminapi.AuditRecord, pri
 }
 
 // copyRecord returns once one replica, or else the store, has the record. A silent one delays the next only briefly.
-func (l *Log) copyRecord(ctx context.Context, request copyRequest) error {
+func (l *Log) copyRecord(ctx context.Context, request copyRequest, mayStore bool) error {
 	var attempts sync.WaitGroup
 	defer attempts.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	replicas := l.Node.ListLogReplicas()
 	sendCopy := func(index int) error {
-		if index == len(replicas) {
+		if index == len(replicas) && !mayStore {
+			cancel()
+			return errNotUpgraded
+		} else if index == len(replicas) {
 			return l.uploadLines(ctx, [][]byte{request.Record})
 		}
 		_, err := cluster.Call(ctx, l.Membership, replicas[index], l.copyMethod, request)
@@ -215,7 +224,7 @@ func (l *Log) uploadLines(ctx context.Context, lines [][]byte) error {
 
 // appendToLocalFile serves the programs that ship audit.log. It opens the file for each record, so the file
 // can be rotated without a signal. The spool is what makes a record durable, so a failure refuses nothing.
-func (l *Log) appendToLocalFile(line []byte) {
+func (l *Log) appendToLocalFile(line []byte) (isWritten bool) {
 	file, err := l.FS.OpenFile(filepath.Join(l.Config.DataDir, l.LocalFileName), os.O_WRONLY|os.O_APPEND|os.O_CREATE)
 	if err == nil {
 		_, err = file.Write(append(line[:len(line):len(line)], '\n'))
@@ -224,4 +233,5 @@ func (l *Log) appendToLocalFile(line []byte) {
 	if err != nil {
 		slog.Error("cannot write the audit log", "record", string(line), "error", err)
 	}
+	return err == nil
 }

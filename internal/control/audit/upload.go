@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -39,11 +40,13 @@ func (l *Log) Flush(ctx context.Context) error {
 		if !l.Node.MayStoreRecords() {
 			return errNotUpgraded
 		}
+		l.stalledSince.CompareAndSwap(nil, new(time.Now()))
 		lines, err := sealed.readRecords()
 		if err == nil {
 			err = l.uploadLines(ctx, lines)
 		}
 		if err == nil {
+			l.stalledSince.Store(nil)
 			err = l.spool.clear(sealed)
 		}
 		if err != nil || isLast {
@@ -121,7 +124,9 @@ func (l *Log) flushAllNodes(ctx context.Context) (unconfirmed []string) {
 // Close uploads the remaining records. If that fails, they wait for the next start.
 func (l *Log) Close() {
 	l.tasks.Close()
-	ctx, cancel := context.WithTimeout(context.Background(), flushTimeout)
+	// A store that has held up the seal must not hold up the stop again.
+	startTime := cmp.Or(l.stalledSince.Load(), new(time.Now()))
+	ctx, cancel := context.WithDeadline(context.Background(), startTime.Add(flushTimeout))
 	defer cancel()
 	if err := l.Flush(ctx); err != nil {
 		slog.Warn("audit records stay on this node's disk until its next start", "error", err)
