@@ -29,12 +29,13 @@ Reading every pack would take up to 24,000 GETs on a busy node. The writer inste
 
 ## Measurements
 
-Four nodes, a following mirror and MinIO, all with TLS, on one machine at a load average of 100 to 140. The purged tenant had lived on two or three nodes, beside 64 neighbours. Times are those of the command.
+Four nodes, a following mirror and MinIO, all with TLS, on one machine at a load average of 65 to 140. The purged tenant had lived on two or three nodes, beside 64 neighbours. Times are those of the command.
 
 | Case | Time |
 |-|-|
 | Idle | 1.76, 1.98 and 1.79 s, of which 1 s is the shortest grace period |
 | 615 commits/s of 1 KB, skewed | 4.6, 6.9 and 6.1 s |
+| 1,000 neighbours, each with an uncompacted commit | 4.1 and 7.2 s; 6.5 s for a tenant of 320 MB with 1.2 GB of log files |
 | One node killed | 2.0 s. The mirror was clean 14 s later, and the node 3 s after its start. |
 | Repetition | 0.46 s |
 

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -17,6 +18,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/base/vfs/memfs"
 	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/store/catalog"
@@ -91,8 +93,8 @@ func (f *purgeFixture) findResidue(machines ...*cluster.Machine) []string {
 		for _, disk := range []*memfs.Disk{machine.Disk.Clone(), machine.Disk.CloneDurable()} {
 			paths, err := f.search.FindFiles(disk.NewProcess(nil), cluster.DataDirectory)
 			require.NoError(f.t, err)
-			for _, path := range paths {
-				found = append(found, machine.ID+":"+path)
+			for _, file := range paths {
+				found = append(found, machine.ID+":"+file)
 			}
 		}
 	}
@@ -189,7 +191,7 @@ func TestPurgeErasesFormerOwnersReplicasAndStandbysAndANodeThatReturns(t *testin
 	})
 }
 
-func TestPurgeOfADormantExpiredOrReusedName(t *testing.T) {
+func TestPurgeLeavesNothingInAnyStateOfTheTenant(t *testing.T) {
 	for state, prepare := range map[string]func(*purgeFixture) (address string){
 		"dormant": func(f *purgeFixture) string {
 			f.waitUntilDormant()
@@ -207,6 +209,19 @@ func TestPurgeOfADormantExpiredOrReusedName(t *testing.T) {
 			_, err := f.admin.PurgeTenant(f.ctx, name, confirmedPurge)
 			f.requireCode(failure.Conflict, err)
 			return "id:" + f.id.String()
+		},
+		"files that only an operator removed": func(f *purgeFixture) string {
+			bringBack := f.takeDown(f.Machines[1])
+			files := f.Machines[1].Disk.NewProcess(nil)
+			for _, file := range []string{
+				"source-copies/" + name + ".4096", "salvaged/" + f.id.String() + "-1-abcdefgh.sqlite", "retired/" + f.id.String() + "-3-1.records/end",
+			} {
+				file = path.Join(cluster.DataDirectory, file)
+				require.NoError(f.t, errors.Join(vfs.CreateDirectory(files, path.Dir(file)), vfs.WriteFile(files, file, f.search.Marker)))
+			}
+			bringBack()
+			requireAnyPart(f.t, f.findResidue(f.Machines[1]), "/source-copies/", "/salvaged/", ".records/")
+			return name
 		},
 		"stale listings": func(f *purgeFixture) string {
 			require.NoError(f.t, f.Store.SetFaults(1, emulator.Rule{Fault: emulator.FaultStaleListing, Method: "LIST"}))
@@ -365,7 +380,7 @@ func TestExpiredDataLeavesTheLogsOfAnIdleClusterWithoutAPurge(t *testing.T) {
 		requireAnyPart(t, f.findResidue(f.Machines...), "/data/log/", "/data/replicas/")
 		time.Sleep(3 * time.Minute)
 		// Only a purge makes the removal of retired files durable at once.
-		require.Empty(t, slices.DeleteFunc(f.findResidue(f.Machines...), func(path string) bool { return strings.Contains(path, "/data/retired/") }))
+		require.Empty(t, slices.DeleteFunc(f.findResidue(f.Machines...), func(file string) bool { return strings.Contains(file, "/data/retired/") }))
 		f.takeDown(f.owner)()
 		f.requireIntactNeighbours()
 	})
