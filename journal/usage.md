@@ -12,6 +12,8 @@ Billing needs counts that survive moves and crashes, without a store request for
 
 A checkpoint every 30 s bounds the loss, but a month of them is 86,400 entries for an active tenant. So each process also writes one summary an hour, 720 a month, into a second log. A report takes an hour of a process from its summary if all parts are there, and otherwise from its checkpoints. A small record that opens the hour tells it where a summary is missing. A checkpoint is never repeated after an error, since it may still land; a summary is, because its parts are numbered.
 
+Uploading each checkpoint at once cost a light tenant on a node of 40 $0.089 a month, against a limit of $0.05, and four logs listed the bucket every minute for a merge. Checkpoints are now uploaded every 5 minutes, and the merging node lists a log after its own uploads, or else once in a day divided by the number of nodes.
+
 Counts are attributed to the tenant's first use in the interval, not to the checkpoint's time. With the latter, a report "until now" would miss what its own flush has just written.
 
 Sizes come from the manifest and the stream's tail in memory. The manifest does not hold the size of archived generations; a new field would miss every existing archive, so an owner reads each archive once.

@@ -78,6 +78,8 @@ type Options struct {
 	// Kind is as in auditstore.Store. Its prefix also names the spool and the calls between nodes.
 	Kind      *layout.Kind
 	Retention time.Duration
+	// UploadPause, if not zero, replaces the 4 s between uploads. A query through a node does not wait for it.
+	UploadPause time.Duration
 	// LocalFileName, if not empty, is a file in the data directory that gets a copy of this node's own records.
 	LocalFileName string
 	Node          Node
@@ -98,6 +100,8 @@ type Log struct {
 	recordCount atomic.Uint64
 	hasRecords  contextutil.Signal
 	uploadMutex contextutil.Mutex
+	// hasUploaded is cleared by each round of maintainStore.
+	hasUploaded atomic.Bool
 	// stalledSince is the start of the first upload since the last that succeeded, or nil.
 	stalledSince atomic.Pointer[time.Time]
 }

@@ -21,9 +21,11 @@ const (
 	uploadDelay = time.Second
 	uploadPause = 4 * time.Second
 	// flushTimeout bounds the uploads before a query, and that of a stop.
-	flushTimeout   = 5 * time.Second
-	mergeInterval  = time.Minute
-	expiryInterval = time.Hour
+	flushTimeout  = 5 * time.Second
+	mergeInterval = time.Minute
+	// idleMergeInterval, divided by the number of nodes, replaces mergeInterval while the merging node uploads nothing itself.
+	idleMergeInterval = 24 * time.Hour
+	expiryInterval    = 24 * time.Hour
 )
 
 // Flush returns nil once the store has every record that was spooled before the call.
@@ -47,6 +49,7 @@ func (l *Log) Flush(ctx context.Context) error {
 		}
 		if err == nil {
 			l.stalledSince.Store(nil)
+			l.hasUploaded.Store(true)
 			err = l.spool.clear(sealed)
 		}
 		if err != nil || isLast {
@@ -65,7 +68,7 @@ func (l *Log) uploadRecords(ctx context.Context) {
 		if err != nil && !isFailing && ctx.Err() == nil {
 			slog.Warn("audit records wait on this node's disk", "error", err)
 		}
-		if isFailing = err != nil; !contextutil.Sleep(ctx, uploadPause) || !isFailing && !contextutil.WaitForEvent(ctx, l.hasRecords) {
+		if isFailing = err != nil; !contextutil.Sleep(ctx, cmp.Or(l.UploadPause, uploadPause)) || !isFailing && !contextutil.WaitForEvent(ctx, l.hasRecords) {
 			return
 		}
 	}
@@ -73,11 +76,13 @@ func (l *Log) uploadRecords(ctx context.Context) {
 
 // maintainStore merges and expires the stored records while this node has the first id of those that serve.
 func (l *Log) maintainStore(ctx context.Context) {
-	var expiryTime time.Time
+	var expiryTime, mergeTime time.Time
 	retention := l.Retention
 	precedes := func(node string) bool { return node < l.Config.NodeID && !l.Membership.IsKnownAbsent(node) }
 	for range task.Repeat(ctx, "audit merge", min(mergeInterval, retention)) {
-		if !l.Node.MayStoreRecords() || slices.ContainsFunc(l.Membership.ListActiveNodes(), precedes) {
+		nodes := l.Membership.ListActiveNodes()
+		isDue := l.hasUploaded.Swap(false) || time.Since(mergeTime) >= min(idleMergeInterval/time.Duration(max(1, len(nodes))), retention/2)
+		if !isDue || !l.Node.MayStoreRecords() || slices.ContainsFunc(nodes, precedes) {
 			continue
 		}
 		store, err := l.openStore(ctx)
@@ -87,7 +92,8 @@ func (l *Log) maintainStore(ctx context.Context) {
 		if err == nil {
 			err = auditstore.Merge(ctx, store, retention)
 		}
-		if err != nil && ctx.Err() == nil {
+		if mergeTime = time.Now(); err != nil && ctx.Err() == nil {
+			mergeTime = time.Time{}
 			slog.Warn("merging or expiring audit records failed and will be repeated", "error", err)
 		}
 	}

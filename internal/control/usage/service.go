@@ -16,8 +16,10 @@ import (
 )
 
 const (
-	flushMethod  peer.Method[struct{}, struct{}] = "flush-usage"
-	flushTimeout                                 = 5 * time.Second
+	flushMethod peer.Method[struct{}, struct{}] = "flush-usage"
+	// checkpointUploadPause saves nine in ten PUTs. Meanwhile two disks have each checkpoint. It is less than maxRecordDelay.
+	checkpointUploadPause = 5 * time.Minute
+	flushTimeout          = 5 * time.Second
 )
 
 // Service is the Meter of a node, with its two logs.
@@ -29,11 +31,11 @@ type Service struct {
 
 // Start returns a Service whose logs have options, apart from the kind. The caller runs its Meter, and must Close it.
 func Start(options audit.Options, listAccounts func() []*Account) *Service {
-	startLog := func(kind *layout.Kind) *audit.Log {
-		options.Kind = kind
+	startLog := func(kind *layout.Kind, uploadPause time.Duration) *audit.Log {
+		options.Kind, options.UploadPause = kind, uploadPause
 		return audit.Start(options)
 	}
-	s := &Service{options: options, checkpoints: startLog(layout.UsageCheckpoint), summaries: startLog(layout.UsageSummary)}
+	s := &Service{options: options, checkpoints: startLog(layout.UsageCheckpoint, checkpointUploadPause), summaries: startLog(layout.UsageSummary, 0)}
 	s.Meter = &Meter{Clock: options.Clock, Checkpoints: s.checkpoints, Summaries: s.summaries, ListAccounts: listAccounts}
 	return s
 }
@@ -42,11 +44,11 @@ func Start(options audit.Options, listAccounts func() []*Account) *Service {
 func (s *Service) HandlePeers(server *peer.Server) {
 	s.checkpoints.HandlePeers(server)
 	s.summaries.HandlePeers(server)
-	flushMethod.Handle(server, func(ctx context.Context, _ struct{}) (struct{}, error) { return struct{}{}, s.flushUsage(ctx) })
+	flushMethod.Handle(server, func(ctx context.Context, _ struct{}) (struct{}, error) { return struct{}{}, s.Flush(ctx) })
 }
 
-// flushUsage returns nil once the store has this node's usage so far, and the records that it holds for others.
-func (s *Service) flushUsage(ctx context.Context) error {
+// Flush returns nil once the store has this node's usage so far, and the records that it holds for others.
+func (s *Service) Flush(ctx context.Context) error {
 	err := s.WriteCheckpoint(ctx)
 	waitForSummaries := parallel.Start(func() (struct{}, error) { return struct{}{}, s.summaries.Flush(ctx) })
 	checkpointErr := s.checkpoints.Flush(ctx)
@@ -57,7 +59,7 @@ func (s *Service) flushUsage(ctx context.Context) error {
 func (s *Service) flushAllNodes(ctx context.Context) []string {
 	ctx, cancel := context.WithTimeout(ctx, flushTimeout)
 	defer cancel()
-	waitForOwn := parallel.Start(func() (struct{}, error) { return struct{}{}, s.flushUsage(ctx) })
+	waitForOwn := parallel.Start(func() (struct{}, error) { return struct{}{}, s.Flush(ctx) })
 	unconfirmed := cluster.NotifyOtherNodes(ctx, s.options.Membership, flushMethod, struct{}{})
 	if _, err := waitForOwn(); err != nil {
 		unconfirmed = append(unconfirmed, s.options.Config.NodeID)

@@ -78,6 +78,9 @@ func (l *Log) WaitForRecords() {
 	}
 }
 
+// Flush returns nil once the store has the records so far.
+func (l *Log) Flush(ctx context.Context) error { return l.records.Flush(ctx) }
+
 // Close uploads the remaining records.
 func (l *Log) Close() {
 	l.WaitForRecords()

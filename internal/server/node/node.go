@@ -128,7 +128,7 @@ func Run(ctx context.Context, settings config.Config, version string, environmen
 	if err != nil {
 		return err
 	}
-	defer n.startReports(lifetime)()
+	defer n.startReports(lifetime, ctx.Done())()
 	services.Go(func() { _ = n.replication.Run(lifetime) })
 	go tlsFiles.watchFiles(lifetime) // A hung disk must not hold up the stop.
 	services.Go(func() { n.propagateMarks(lifetime) })

@@ -16,7 +16,7 @@ import (
 )
 
 // startReports starts the logs of usage and of verifications. stop follows the node's last request and job.
-func (n *node) startReports(ctx context.Context) (stop func()) {
+func (n *node) startReports(ctx context.Context, stopping <-chan struct{}) (stop func()) {
 	options := audit.Options{
 		Retention: n.config.AuditRetention, Node: backend{n}, Config: n.config, FS: n.files, Clock: n.clock.Now, Membership: n.membership,
 	}
@@ -29,6 +29,16 @@ func (n *node) startReports(ctx context.Context) (stop func()) {
 	})
 	checkpoints := task.NewGroup(ctx)
 	checkpoints.Go(n.usage.Run)
+	// These uploads run beside the seal of the log, so a store that holds that up does not delay the stop again.
+	for _, flush := range []func(context.Context) error{n.usage.Flush, n.verifications.Flush} {
+		checkpoints.Go(func(ctx context.Context) {
+			select {
+			case <-stopping:
+				_ = flush(ctx) // Close repeats it.
+			case <-ctx.Done():
+			}
+		})
+	}
 	return func() {
 		checkpoints.Close()
 		var closing sync.WaitGroup
