@@ -108,6 +108,7 @@ Reviews and runs: [Review of the store, clock and start-up code](review-store.md
 - [A creation and a fork in two rounds of writes](two-round-creation.md)
 - [Reverting a commit and restoring one table](revert.md)
 - [Tenant limits](tenant-limits.md)
+- [Usage and verification records](usage.md)
 - [Marks, discarded commits and fleet jobs](marks.md)
 - [A row diff from pages alone](row-diff.md)
 - [Splitting the tenant package](tenant-split.md)
