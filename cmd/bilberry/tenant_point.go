@@ -32,7 +32,14 @@ To restore into a file without a cluster, use "bilberry restore".`,
 // replacementPreview is the result of a dry run.
 type replacementPreview struct {
 	adminapi.Receipt
-	DiscardedCommitCount uint64 `json:"discarded_commit_count"`
+	DiscardedCommitCount *uint64 `json:"discarded_commit_count"`
+}
+
+func formatDiscardedCount(count *uint64) string {
+	if count == nil {
+		return "every later commit; the tenant's node runs an earlier release, which does not count them"
+	}
+	return formatCount(int(*count), "commit")
 }
 
 // bindReplacement makes command replace the live database of its tenant, through send.
@@ -51,7 +58,7 @@ func bindReplacement(
 		}
 		request := adminapi.RestoreRequest{Point: adminapi.NewPoint(point), DryRun: *dryRun || !*force}
 		result, err := send(cluster, ctx, name, request)
-		receipt, discarded := formatReceipt(result.Receipt), formatCount(int(result.DiscardedCommitCount), "commit")
+		receipt, discarded := formatReceipt(result.Receipt), formatDiscardedCount(result.DiscardedCommitCount)
 		if !request.DryRun {
 			return newOutput(result, "%s %s.\nReceipt: %s\nDiscarded: %s\nUndo with: bilberry tenant restore %[2]s --txid %[5]d --force\n",
 				pastVerb, result.Name, receipt, discarded, result.UndoTxid), err

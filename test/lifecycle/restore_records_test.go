@@ -30,7 +30,7 @@ func (f *fixture) requireDiscardedCount(txid chain.Txid, expected int) adminapi.
 	result := f.rewindToTxid(txid)
 	preview.DryRun, preview.TenantStatus = false, result.TenantStatus
 	require.Equal(f.t, preview, result)
-	require.EqualValues(f.t, expected, result.DiscardedCommitCount)
+	require.EqualValues(f.t, expected, *result.DiscardedCommitCount)
 	return result
 }
 
@@ -53,7 +53,7 @@ func TestSwitchCountsDiscardedCommitsAndIsNotRepeated(t *testing.T) {
 		first, err := f.admin.RequestRestore(f.ctx, name, newRestoreRequest(targetTxid, "key"))
 		require.NoError(f.t, err)
 		require.Len(f.t, f.readManifest().Rewinds, 1)
-		require.EqualValues(f.t, 2, first.DiscardedCommitCount)
+		require.EqualValues(f.t, 2, *first.DiscardedCommitCount)
 		f.insertRows(1)
 		repeated, err := f.admin.RequestRestore(f.ctx, name, newRestoreRequest(targetTxid, "key"))
 		require.NoError(f.t, err)
@@ -77,7 +77,7 @@ func TestResetCountsTheCommitsOfTheForkSinceItsLastReset(t *testing.T) {
 			for _, isDryRun := range []bool{true, false} {
 				result, err := f.admin.RequestReset(f.ctx, fork.Name, adminapi.RestoreRequest{DryRun: isDryRun})
 				require.NoError(f.t, err)
-				require.EqualValues(f.t, expected, result.DiscardedCommitCount)
+				require.EqualValues(f.t, expected, *result.DiscardedCommitCount)
 			}
 		}
 	})
@@ -109,10 +109,10 @@ func TestRestoreWithAKeyRunsOnceWhereverItsOwnerDies(t *testing.T) {
 				require.EqualValues(f.t, 7, result.CommitTxid)
 				if wasCommitted {
 					require.EqualValues(f.t, 5, result.UndoTxid)
-					require.EqualValues(f.t, 3, result.DiscardedCommitCount)
+					require.EqualValues(f.t, 3, *result.DiscardedCommitCount)
 					f.requireRowCount(f.admin, 2)
 				} else {
-					require.EqualValues(f.t, 4, result.DiscardedCommitCount)
+					require.EqualValues(f.t, 4, *result.DiscardedCommitCount)
 					f.requireRowCount(f.admin, 1)
 				}
 				require.NoError(f.t, f.checkTxids(result.UndoTxid))

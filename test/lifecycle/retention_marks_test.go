@@ -146,7 +146,7 @@ func TestRestoreToAHeldMarkOutlastsTheMarkAndCanBeUndone(t *testing.T) {
 		restored, err := f.admin.RestoreTenant(f.ctx, name, releasePoint)
 		require.NoError(f.t, err)
 		require.Equal(f.t, mark.Receipt, restored.Receipt)
-		require.EqualValues(f.t, 5, restored.DiscardedCommitCount)
+		require.EqualValues(f.t, 5, *restored.DiscardedCommitCount)
 		f.requireExport(name, mark.Receipt.Checksum)
 
 		f.requireSuccess(f.admin.DeleteMark(f.ctx, name, mark.Name, false))

@@ -49,7 +49,7 @@ func TestMarksOutlastRetentionInTheMirrorAndInARecoveredCluster(t *testing.T) {
 	requirePreview := func(expectedCount int) {
 		f.waitUntil(func() error {
 			preview, err := f.admin.RequestRestore(t.Context(), "shop", adminapi.RestoreRequest{Point: adminapi.Point{Mark: "held"}, DryRun: true})
-			require.True(t, err != nil || preview.DiscardedCommitCount == uint64(expectedCount), "%+v", preview)
+			require.True(t, err != nil || *preview.DiscardedCommitCount == uint64(expectedCount), "%+v", preview)
 			return err
 		})
 	}

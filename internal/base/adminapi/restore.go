@@ -42,8 +42,9 @@ type RestoreResult struct {
 	// Receipt identifies the restored point.
 	Receipt Receipt `json:"receipt"`
 	// DiscardedCommitCount is the number of commits that led to UndoTxid, but not to the restored point.
-	DiscardedCommitCount uint64 `json:"discarded_commit_count"`
-	DryRun               bool   `json:"dry_run,omitempty"`
+	// It is nil if the owner runs release 0.4, which does not count them.
+	DiscardedCommitCount *uint64 `json:"discarded_commit_count"`
+	DryRun               bool    `json:"dry_run,omitempty"`
 	// Repeated is set if an earlier call with the same idempotency key had this outcome.
 	Repeated bool `json:"repeated,omitempty"`
 }

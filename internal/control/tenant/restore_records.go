@@ -119,7 +119,7 @@ func (t *Tenant) describeRestore(record manifest.RestoreRecord) adminapi.Restore
 	undoTxid := record.Txid - 1
 	return adminapi.RestoreResult{
 		UndoTxid: undoTxid, Receipt: adminapi.NewReceipt(record.Target),
-		DiscardedCommitCount: t.getManifestWithRestores().CountDiscardedCommits(undoTxid, record.ParentTxid),
+		DiscardedCommitCount: new(t.getManifestWithRestores().CountDiscardedCommits(undoTxid, record.ParentTxid)),
 	}
 }
 

@@ -111,7 +111,7 @@ func (c *Client) openResponse(request *http.Request) (*http.Response, error) {
 	_ = response.Body.Close()
 	var decoded failure.Error
 	if json.Unmarshal(body, &decoded) == nil && decoded.Code != "" {
-		return nil, &decoded
+		return nil, explainUnknownRequest(&decoded)
 	}
 	err = fmt.Errorf("unexpected status %s with body %.200q", response.Status, body)
 	// Statuses up to 405 are redirects and refusals. A proxy may send a higher one after it forwarded the request.
