@@ -98,13 +98,21 @@ func listCommits(
 		if commitCount += len(page.Commits); commitCount == 0 && page.NextCursor != "" {
 			progress.Report(ctx, "searching from txid "+page.NextCursor, 0, 0)
 		} else if commitCount == 0 {
-			printProgressNotice(command, "No commit matches. The last txid of %s is %d.", name, page.LatestTxid)
+			printProgressNotice(command, "No commit matches. %s", describeRetainedCommits(name, page))
 		}
 	}
 	if whole.NextCursor != "" {
 		printProgressNotice(command, "Stopped at --limit %d; continue with --from-txid %s.", limit, whole.NextCursor)
 	}
 	return commandOutput{value: whole}, nil
+}
+
+func describeRetainedCommits(name string, page adminapi.CommitList) string {
+	text := fmt.Sprintf("The last txid of %s is %d.", name, page.LatestTxid)
+	if page.OldestTxid > 1 {
+		text += fmt.Sprintf(" It retains no commit of its own before txid %d.", page.OldestTxid)
+	}
+	return text
 }
 
 func printCommitPage(command *cobra.Command, page adminapi.CommitList, isFirst bool) error {

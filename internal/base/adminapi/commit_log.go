@@ -9,6 +9,9 @@ import (
 // MaxCommitLimit is the highest number of commits in a CommitList.
 const MaxCommitLimit = 10_000
 
+// OriginResync is the Origin of a txid that stands for all the commits that an agent has missed in one period.
+const OriginResync = "resync"
+
 // CommitQuery has the parameters of the commit log. Its ranges are inclusive, and its conditions must all hold.
 type CommitQuery struct {
 	FromTxid, ToTxid *chain.Txid
@@ -49,7 +52,7 @@ type Commit struct {
 	Tables        List[CommitTable] `json:"tables"`
 	// SchemaTables lists the tables and views whose definition, indexes or triggers have changed.
 	SchemaTables []string `json:"schema_tables,omitempty"`
-	// Origin is "import" or "rewind" for a state that no transaction has made.
+	// Origin is "import", "rewind" or OriginResync for a state that no transaction has made.
 	Origin string `json:"origin,omitempty"`
 	// Source is the tenant from which a fork has inherited the commit.
 	Source string `json:"source,omitempty"`
