@@ -1,6 +1,15 @@
 package engine
 
-import "context"
+import (
+	"context"
+	"maps"
+	"slices"
+)
+
+// ListCountedVirtualTables returns the name of each virtual table that the session's connection has open.
+func (s *Session) ListCountedVirtualTables() []string {
+	return slices.Sorted(maps.Values(s.connection.rows.virtualRows.names))
+}
 
 // Rows is a complete result held in memory. Each value is nil, an int64, a
 // float64, a string or a []byte.

@@ -124,6 +124,9 @@ func TestLastCommitHasItsRowCounts(t *testing.T) {
 		"CREATE VIRTUAL TABLE bare USING fts5(a, content='', columnsize=0) | DROP TABLE bare":             "schema, uncounted",
 		"CREATE VIEW broken AS SELECT * FROM plain | DROP TABLE plain | DROP TABLE search":                "schema, search* 0/0/3",
 
+		// The cursor of search keeps a statement active, but not running, while the hook is called.
+		"INSERT INTO plain SELECT rowid + 10, NULL FROM search": "plain 3/0/0",
+
 		`CREATE TRIGGER "" AFTER DELETE ON keyed BEGIN DELETE FROM plain; END | DELETE FROM keyed`: "Keyed 0/0/3, plain 0/0/3",
 
 		"BEGIN | " + strings.Repeat("SAVEPOINT a | ", 17<<10) + "DELETE FROM plain | COMMIT": "uncounted",
@@ -161,6 +164,17 @@ func TestRowsOfAFailedStatementAreCountedIfTheyStay(t *testing.T) {
 		requireValue(t, session, "SELECT count(*) FROM typed", 1+expectedCount)
 		require.Equal(t, fmt.Sprintf("typed %d/0/0", 1+expectedCount), formatSummary((*summaries)[1]))
 	}
+}
+
+// A later virtual table may get the address of a closed one.
+func TestClosedVirtualTableIsNoLongerCounted(t *testing.T) {
+	session := enginetest.Open(t, enginetest.Options{}).OpenSession(t)
+	require.NoError(t, session.ExecuteScript(t.Context(), "BEGIN;"+countedSchema))
+	require.Equal(t, []string{"boxes", "search"}, session.ListCountedVirtualTables())
+	executeAll(t, session, "DROP TABLE search")
+	require.Equal(t, []string{"boxes"}, session.ListCountedVirtualTables())
+	executeAll(t, session, "COMMIT", "BEGIN", "ALTER TABLE boxes RENAME TO renamed", "DELETE FROM renamed")
+	require.Equal(t, []string{"renamed"}, session.ListCountedVirtualTables())
 }
 
 func TestTableThatCannotBeCountedIsStillDropped(t *testing.T) {
