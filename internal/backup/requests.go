@@ -80,12 +80,13 @@ func (t *Tenant) PrepareTail(ctx context.Context, through chain.Txid) (commitTai
 
 // StartRestoreGeneration calls stopWriters, and commits a generation at the latest
 // transaction, which an in-place restore then replaces. Its snapshot follows in the background.
-func (t *Tenant) StartRestoreGeneration(ctx context.Context, stopWriters func() error) error {
+// change is applied in the same compare-and-swap.
+func (t *Tenant) StartRestoreGeneration(ctx context.Context, stopWriters func() error, change func(*manifest.Manifest) error) error {
 	return t.runExplicit(ctx, nil, func(ctx context.Context) error {
 		return t.snapshotter.CommitRestoreGeneration(ctx, func() error {
 			defer t.tasks.Go(t.committer.PrepareSwap) // That read overlaps the checkpoint and the publication.
 			return stopWriters()
-		})
+		}, change)
 	})
 }
 

@@ -48,6 +48,20 @@ func TestRestoreCountsNeitherEarlierRestoresNorWhatTheyDiscarded(t *testing.T) {
 	})
 }
 
+func TestRestoreIsNotCountedAsACommitAfterItsOwnerDies(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(9)
+		first := f.rewindToTxid(6)
+		f.takeDown(f.owner) // before the final record is stored
+		f.waitForFailover(f.owner)
+		require.True(f.t, f.readManifest().Restores[0].IsPending)
+		f.requireDiscardedCount(first.UndoTxid, 0)
+		redo, err := f.admin.RequestRestore(f.ctx, name, newRestoreRequest(first.UndoTxid+1, ""))
+		require.NoError(f.t, err)
+		require.EqualValues(f.t, 4, *redo.DiscardedCommitCount)
+	})
+}
+
 func TestSwitchCountsDiscardedCommitsAndIsNotRepeated(t *testing.T) {
 	runWithMistake(t, newSwitchSettings(), func(f *fixture) {
 		first, err := f.admin.RequestRestore(f.ctx, name, newRestoreRequest(targetTxid, "key"))

@@ -95,8 +95,8 @@ func (s *Snapshotter) CommitGeneration(
 
 // CommitRestoreGeneration is CommitGeneration before an in-place restore. It calls stopWriters
 // once it holds TailLock, so that writers do not wait for a running compaction.
-func (s *Snapshotter) CommitRestoreGeneration(ctx context.Context, stopWriters func() error) error {
-	_, err := s.commitGeneration(ctx, manifest.ReasonRestore, stopWriters, nil)
+func (s *Snapshotter) CommitRestoreGeneration(ctx context.Context, stopWriters func() error, change func(*manifest.Manifest) error) error {
+	_, err := s.commitGeneration(ctx, manifest.ReasonRestore, stopWriters, change)
 	return err
 }
 

@@ -294,12 +294,9 @@ func (r *restoration) preserveState(ctx context.Context) (err error) {
 	})
 	tenantBackup := r.tenant.getBackup()
 	if r.proof.usesStandby || r.tenant.startsUndoGeneration() {
-		err = tenantBackup.StartRestoreGeneration(ctx, stopWriters)
-	} else {
-		err = stopWriters()
-	}
-	if err == nil {
-		err = r.storePendingRecord(ctx)
+		err = tenantBackup.StartRestoreGeneration(ctx, stopWriters, r.addPendingRecord)
+	} else if err = stopWriters(); err == nil && r.tenant.host.isUpgraded() {
+		err = tenantBackup.Update(ctx, r.addPendingRecord)
 	}
 	if err != nil {
 		cancel(err)

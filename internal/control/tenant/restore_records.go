@@ -13,8 +13,8 @@ import (
 	"bilberry.dev/bilberry/internal/format/manifest"
 )
 
-// A restore with an idempotency key stores a pending record before its transaction, so any later owner can tell whether
-// it was committed. Every restore stores its final record in the background, which keeps a manifest write out of its reply.
+// A restore stores a pending record before its transaction, so any later owner can tell whether
+// it was committed. It stores its final record in the background, which keeps a manifest write out of its reply.
 
 // restoreRecords is what an owner knows about in-place restores beyond its manifest.
 type restoreRecords struct {
@@ -51,7 +51,7 @@ func (t *Tenant) getManifestWithRestores() *manifest.Manifest {
 	return &current
 }
 
-// recordCommittedRestore does not wait for the store. If the write fails, a later owner counts too many discarded commits.
+// recordCommittedRestore does not wait for the store. If the write fails, a later owner settles the pending record.
 func (t *Tenant) recordCommittedRestore(record manifest.RestoreRecord) {
 	if !t.host.isUpgraded() {
 		return
@@ -73,7 +73,7 @@ func (t *Tenant) recordCommittedRestore(record manifest.RestoreRecord) {
 }
 
 // settlePendingRestores records the pending restores that were committed.
-// Only the failure to decide the one with key is an error, since the others merely lower a count.
+// Only the failure to decide the one with key is an error, since the others affect only a count.
 func (t *Tenant) settlePendingRestores(ctx context.Context, key string) error {
 	current := t.getManifestWithRestores()
 	for _, record := range current.Restores {
@@ -83,7 +83,7 @@ func (t *Tenant) settlePendingRestores(ctx context.Context, key string) error {
 		position, err := t.resolvePoint(ctx, t.host.Store, chain.AtTxid(record.Txid))
 		if err == nil && position.Checksum == record.Target.Checksum {
 			t.recordCommittedRestore(record)
-		} else if err != nil && record.IdempotencyKey == key {
+		} else if err != nil && key != "" && record.IdempotencyKey == key {
 			return failure.Errorf(failure.OutcomeUnknown, "txid %d of tenant %q may be the restore with idempotency_key %q: %s",
 				record.Txid, t.name, key, err.Error())
 		}
@@ -133,14 +133,12 @@ func (r restoreTarget) newRecord(undoTxid chain.Txid, key string) manifest.Resto
 	return record
 }
 
-// storePendingRecord requires the write lock.
-func (r *restoration) storePendingRecord(ctx context.Context) error {
-	record := r.target.newRecord(r.undoTxid, r.options.idempotencyKey)
-	if record.IsPending = true; record.IdempotencyKey == "" {
-		return nil
-	}
-	return r.tenant.getBackup().Update(ctx, func(next *manifest.Manifest) error {
+// addPendingRecord requires the write lock.
+func (r *restoration) addPendingRecord(next *manifest.Manifest) error {
+	if r.tenant.host.isUpgraded() {
+		record := r.target.newRecord(r.undoTxid, r.options.idempotencyKey)
+		record.IsPending = true
 		next.AddRestoreRecord(record)
-		return commit.CheckNotExpired(next)
-	})
+	}
+	return commit.CheckNotExpired(next)
 }
