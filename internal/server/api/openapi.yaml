@@ -688,7 +688,7 @@ components:
             required: [name, inserted, updated, deleted]
             properties: {name: *string, inserted: *integer, updated: *integer, deleted: *integer}
         schema_tables: {type: array, items: *string, description: "The tables and views whose definition, indexes or triggers have changed."}
-        origin: {type: string, enum: [import, rewind], description: Set for a state that no transaction has made.}
+        origin: {type: string, enum: [import, rewind, resync], description: Set for a state that no transaction has made.}
         source: {type: string, description: The tenant from which a fork has inherited the commit.}
     CreateRequest:
       type: object
