@@ -295,7 +295,7 @@ func (r *restoration) preserveState(ctx context.Context) (err error) {
 	tenantBackup := r.tenant.getBackup()
 	if r.proof.usesStandby || r.tenant.startsUndoGeneration() {
 		err = tenantBackup.StartRestoreGeneration(ctx, stopWriters, r.addPendingRecord)
-	} else if err = stopWriters(); err == nil && r.tenant.host.isUpgraded() {
+	} else if err = stopWriters(); err == nil && r.options.idempotencyKey != "" {
 		err = tenantBackup.Update(ctx, r.addPendingRecord)
 	}
 	if err != nil {

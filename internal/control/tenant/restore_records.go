@@ -13,8 +13,8 @@ import (
 	"bilberry.dev/bilberry/internal/format/manifest"
 )
 
-// A restore stores a pending record before its transaction, so any later owner can tell whether
-// it was committed. It stores its final record in the background, which keeps a manifest write out of its reply.
+// A restore with an undo generation or an idempotency key stores a pending record before its transaction, so any later owner can
+// tell whether it was committed. Every restore stores its final record in the background, which keeps a manifest write out of its reply.
 
 // restoreRecords is what an owner knows about in-place restores beyond its manifest.
 type restoreRecords struct {
@@ -51,7 +51,7 @@ func (t *Tenant) getManifestWithRestores() *manifest.Manifest {
 	return &current
 }
 
-// recordCommittedRestore does not wait for the store. If the write fails, a later owner settles the pending record.
+// recordCommittedRestore does not wait for the store. If the write fails, a later owner settles any pending record.
 func (t *Tenant) recordCommittedRestore(record manifest.RestoreRecord) {
 	if !t.host.isUpgraded() {
 		return
