@@ -139,6 +139,9 @@ func (r *Reader) writeVersion(version byte) error {
 	r.cursor.IsFenced = version == fencedVersion
 	return errors.Join(r.pause.database.Sync(), r.watcher.update(func() {
 		r.events.isModified, r.modificationCount = false, r.events.modificationCount
+		if r.explained != nil {
+			r.explained.events = r.events.fileEvents
+		}
 	}))
 }
 

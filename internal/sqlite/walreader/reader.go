@@ -63,6 +63,8 @@ type Reader struct {
 	hasInvalidFrame bool
 	// modificationCount is that of fileEvents when the reader began to block checkpoints.
 	modificationCount uint64
+	// explained is nil until the writes to the database file have been counted for the present WAL and wal-index.
+	explained *writeBaseline
 	// discontinuity is the cause of missed commits that Refresh has not yet reported.
 	discontinuity string
 	busySince     time.Time
@@ -179,9 +181,9 @@ func (r *Reader) closeIndex() error {
 	if index == nil {
 		return nil
 	}
-	r.index = nil
+	r.index, r.explained = nil, nil
 	r.timeline.update(func() { r.timeline.index, r.timeline.raw, r.timeline.isSettled = nil, rawIndexState{}, false })
-	return errors.Join(r.watcher.update(func() { r.events.expectsCheckpoints = false }), index.close())
+	return errors.Join(r.watcher.update(func() { r.events.expectsCheckpoints = false }), r.watcher.watchIndex(r.events, false), index.close())
 }
 
 func (r *Reader) closeLog() error {
@@ -189,6 +191,6 @@ func (r *Reader) closeLog() error {
 	if log == nil {
 		return nil
 	}
-	r.log, r.head = nil, wal.IndexHeader{}
+	r.log, r.head, r.explained = nil, wal.IndexHeader{}, nil
 	return errors.Join(r.closeIndex(), r.watcher.watchWAL(r.events, false), log.file.Close())
 }

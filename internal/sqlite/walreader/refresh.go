@@ -3,6 +3,7 @@ package walreader
 import (
 	"errors"
 	"io/fs"
+	"maps"
 	"os"
 	"syscall"
 	"time"
@@ -72,7 +73,10 @@ func (r *Reader) refreshHead() error {
 			return err
 		}
 		isObsolete := r.log != nil && (events.walEpoch != r.log.epoch || events.isReplaced)
-		var err error
+		err := r.detectOverwrite(events)
+		if err != nil {
+			return err
+		}
 		switch {
 		case r.index != nil:
 			err = r.refreshLive(start, events, isObsolete)
@@ -130,12 +134,12 @@ func (r *Reader) attach(events fileEvents) (err error) {
 			return err
 		}
 	}
-	isModified, isCurrent := false, false
+	isModified, isCurrent, state := false, false, r.readIndexState()
 	if err = r.watcher.update(func() {
 		// Without a wal-index, a connection that has opened since may have written frames that it never commits.
 		if isCurrent = r.events.walEpoch == events.walEpoch && (r.index != nil || !r.events.isPending.Load()); isCurrent {
 			isModified, r.events.isModified, r.events.expectsCheckpoints = r.events.isModified, false, r.index != nil
-			r.modificationCount = r.events.modificationCount
+			r.modificationCount, events = r.events.modificationCount, r.events.fileEvents
 		}
 	}); err != nil || !isCurrent {
 		return errors.Join(ErrBusy, err, r.closeIndex())
@@ -149,6 +153,7 @@ func (r *Reader) attach(events fileEvents) (err error) {
 	if err = r.moveHead(head, func() (bool, error) { return !isModified, nil }); err != nil {
 		return errors.Join(err, r.closeIndex(), r.watcher.update(func() { r.events.isModified = r.events.isModified || isModified }))
 	}
+	r.explained = &writeBaseline{events: events, state: state}
 	return nil
 }
 
@@ -179,10 +184,13 @@ func (r *Reader) readFirstHead() (wal.IndexHeader, error) {
 		}
 		return r.log.recoverHead()
 	}
-	r.index = index
+	r.index, r.explained = index, nil
 	r.timeline.update(func() { r.timeline.index, r.timeline.isValid = index, false })
 	_, err = index.setCheckpointsBlocked(true)
 	head, headErr := r.lockHead(time.Time{})
+	if watchErr := r.watcher.watchIndex(r.events, true); !errors.Is(watchErr, fs.ErrNotExist) {
+		err = errors.Join(err, watchErr)
+	}
 	if err = errors.Join(err, headErr, r.watcher.watchWAL(r.events, false)); err != nil {
 		return head, errors.Join(err, r.closeIndex())
 	}
@@ -398,12 +406,18 @@ func (r *Reader) skipToHead(head wal.IndexHeader) error {
 		Inode: r.inode, PageCount: head.PageCount, Salt: head.Salt, Frame: head.MaxFrame, Checksum: head.Checksum,
 		IsCheckpointed: head.MaxFrame == 0, IsFenced: header[writeVersionOffset] == fencedVersion,
 	}
-	if head.MaxFrame == 0 {
+	// As for SQLite, the database file takes the place of checkpointed frames. It differs from them if it was overwritten.
+	var backfillCount uint32
+	if state := r.readIndexState(); r.index != nil && r.index.blocksCheckpoints && state.Salt == head.Salt {
+		backfillCount = state.BackfillCount
+	}
+	if head.MaxFrame == backfillCount {
 		cursor.PageCount, err = header.readPageCount(r.database)
 	}
 	if err = errors.Join(err, r.loadFrames(head, head.MaxFrame)); err != nil {
 		return err
 	}
+	maps.DeleteFunc(r.lastFrames, func(_, frame uint32) bool { return frame <= backfillCount })
 	if number := r.lastFrames[1]; number != 0 {
 		frame, err := r.log.readFrame(number, head.Salt)
 		if err != nil {

@@ -33,6 +33,8 @@ type fileEvents struct {
 	hasWAL   bool
 	// modificationCount counts writes to the database file. The kernel merges consecutive ones.
 	modificationCount uint64
+	// sessionCount increases when a process resets the wal-index, or uses a WAL that has none.
+	sessionCount uint64
 	// isModified is set by a write to the database file while no lock protected the frames behind it.
 	isModified bool
 	// isReplaced is set once the database's name has been removed or bound again, or events were lost.
@@ -46,6 +48,8 @@ type subscription struct {
 	directoryWatch, databaseWatch int32
 	// walWatch is 0 unless writes to the WAL are watched, which they are while it is not polled.
 	walWatch int32
+	// indexWatch is 0 unless the wal-index is mapped.
+	indexWatch int32
 	// expectsCheckpoints is set while the reader's locks protect the current WAL.
 	expectsCheckpoints bool
 	// isPending is set by an event that the reader must handle before its watermark may advance.
@@ -164,6 +168,7 @@ func (w *Watcher) unsubscribe(removed *subscription) {
 	defer w.mutex.Unlock()
 	w.removeWatch(&removed.databaseWatch)
 	w.removeWatch(&removed.walWatch)
+	w.removeWatch(&removed.indexWatch)
 	delete(w.byName, directoryEntry{removed.directoryWatch, filepath.Base(removed.path)})
 }
 
@@ -177,14 +182,23 @@ func (w *Watcher) update(change func()) error {
 }
 
 // watchWAL starts or stops the events for writes to the WAL of target.
-func (w *Watcher) watchWAL(target *subscription, isWatched bool) (err error) {
+func (w *Watcher) watchWAL(target *subscription, isWatched bool) error {
+	return w.watchSidecar(target, &target.walWatch, walSuffix, unix.IN_MODIFY|unix.IN_OPEN, isWatched)
+}
+
+// watchIndex starts or stops the events for resets of the wal-index of target. A store to mapped memory raises none.
+func (w *Watcher) watchIndex(target *subscription, isWatched bool) error {
+	return w.watchSidecar(target, &target.indexWatch, indexSuffix, unix.IN_MODIFY, isWatched)
+}
+
+func (w *Watcher) watchSidecar(target *subscription, watch *int32, suffix string, mask uint32, isWatched bool) (err error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.removeWatch(&target.walWatch); !isWatched {
+	if w.removeWatch(watch); !isWatched {
 		return nil
 	}
-	if target.walWatch, err = w.addWatch(target.path+walSuffix, unix.IN_MODIFY|unix.IN_OPEN); err == nil {
-		w.byWatch[target.walWatch] = target
+	if *watch, err = w.addWatch(target.path+suffix, mask); err == nil {
+		w.byWatch[*watch] = target
 	}
 	return err
 }
@@ -222,7 +236,14 @@ func (w *Watcher) deliverEvent(watch int32, mask uint32, name string) {
 		if w.onListingChange != nil {
 			w.onListingChange("")
 		}
+	case target != nil && watch == target.indexWatch:
+		if mask&unix.IN_MODIFY != 0 {
+			target.sessionCount++
+		}
 	case target != nil && watch == target.walWatch:
+		if target.indexWatch == 0 && mask&unix.IN_OPEN != 0 {
+			target.sessionCount++
+		}
 		w.setPending(target)
 	case target != nil && mask&unix.IN_MODIFY != 0:
 		target.modificationCount++
