@@ -143,6 +143,7 @@ func (c *capture) runStep() (delay time.Duration, err error) {
 
 // readCommits spools every commit that the wal-index has now.
 func (c *capture) readCommits() error {
+	c.updateStatus(func() { c.reader.SetWALRetained(c.isCuttingOver) })
 	cause, err := c.reader.Refresh()
 	if err != nil {
 		return err

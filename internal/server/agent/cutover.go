@@ -1,7 +1,9 @@
 package agent
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"time"
@@ -53,6 +55,10 @@ func (f *follower) runCutovers(ctx context.Context) error {
 
 // runCutover returns nil if the attempt ends and the file is still followed.
 func (f *follower) runCutover(ctx context.Context, cutover sourceapi.Cutover, isResumed bool) error {
+	// An application that closes its only connection after each commit would otherwise interrupt every audit.
+	f.updateStatus(func() { f.isCuttingOver = true })
+	defer f.captureWake.Notify()
+	defer f.updateStatus(func() { f.isCuttingOver = false })
 	for {
 		report := sourceapi.CutoverReport{Cutover: cutover}
 		var base sourceapi.Base
@@ -199,6 +205,13 @@ func (c *capture) fence(ctx context.Context, isResumed bool) (pauseTime time.Tim
 		return pauseTime, walreader.ErrBusy
 	}
 	return pauseTime, c.writeFence(true)
+}
+
+// adoptFence takes over the fence of an attempt that was lost with the spool. The owner knows no attempt with the
+// new id, so it either reports that the tenant is cut over, or aborts it, which removes the fence.
+func (f *follower) adoptFence() error {
+	defer f.cutoverWake.Notify()
+	return f.updateBinding(func(next *binding) { next.FenceAttempt = cmp.Or(next.FenceAttempt, rand.Text()) })
 }
 
 // writeFence needs paused writes.

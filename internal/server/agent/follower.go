@@ -72,7 +72,8 @@ type follower struct {
 	// needsConnect is set by a heartbeat that the owner has refused.
 	needsConnect bool
 	cutover      sourceapi.Cutover
-	isCutOver    bool
+	// isCuttingOver is set from the first step of an attempt until its end.
+	isCuttingOver, isCutOver bool
 	// Every commit before publishedTime is published, and before pendingTime once pendingTxid is.
 	publishedTime, pendingTime time.Time
 	pendingTxid                chain.Txid

@@ -182,6 +182,11 @@ func (c *capture) finishResync() error {
 	}}
 	if isCopy := c.state.Base == (sourceapi.Base{}); !isCopy && c.hashes.sum != c.state.Base.Checksum {
 		c.state.Base.Txid++
+	} else if !isCopy && cursor.IsFenced {
+		// A file is fenced only at a delivered state. One that differs has another tenant, or one that was recovered.
+		if err := c.adoptFence(); err != nil {
+			return err
+		}
 	}
 	c.state.Base.Checksum, c.state.IsStaging, c.state.Cursor, c.state.Watermark, c.state.ScanTime = c.hashes.sum, false, cursor, now, now
 	c.appendEntry(entry)

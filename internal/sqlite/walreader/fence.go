@@ -22,7 +22,7 @@ var exclusiveRange = byteRange{lockPageOffset, SharedLockOffset + SharedLockByte
 // writePause holds the locks under which no other process commits, recovers or deletes the WAL.
 type writePause struct {
 	database *os.File
-	// isExclusive is set if no connection is open. Otherwise index has the write lock and the liveness lock.
+	// isExclusive is set if no connection is open. Otherwise index has the write lock and the locks of a connection.
 	isExclusive bool
 	index       *sharedIndex
 }
@@ -65,19 +65,42 @@ func (r *Reader) lockLiveIndex() error {
 		return ErrBusy
 	}
 	isLocked, err := retryUntil(writeLockTimeout, func() (bool, error) { return r.index.setWritesBlocked(true) })
+	if isLocked && err == nil {
+		err = r.updateConnectionLocks()
+	}
+	if err == nil && (!isLocked || !r.index.hasConnectionLocks) {
+		return ErrBusy
+	}
+	return err
+}
+
+// SetWALRetained makes the reader count as an open connection, from the next Refresh that finds another one.
+// The application's last close then leaves the WAL, so that no commit is missed, and the database file incomplete.
+func (r *Reader) SetWALRetained(isRetained bool) { r.retainsWAL = isRetained }
+
+// updateConnectionLocks releases the locks of an open connection, or tries to take them, as a pause or SetWALRetained needs.
+func (r *Reader) updateConnectionLocks() (err error) {
+	index := r.index
+	if index == nil {
+		return nil
+	}
+	isLocked := r.retainsWAL || r.pause != nil && r.pause.index == index
+	if isLocked == index.hasConnectionLocks {
+		return nil
+	}
 	for _, lock := range []func() (bool, error){
-		func() (bool, error) { return tryLock(r.pause.database, unix.F_RDLCK, sharedRange) },
-		r.index.isLive,
-		func() (bool, error) { return tryLock(r.index.file, unix.F_RDLCK, livenessRange) },
+		func() (bool, error) { return tryLock(r.database, unix.F_RDLCK, sharedRange) },
+		index.isLive,
+		func() (bool, error) { return tryLock(index.file, unix.F_RDLCK, livenessRange) },
 	} {
 		if isLocked && err == nil {
 			isLocked, err = lock()
 		}
 	}
-	if err == nil && !isLocked {
-		return ErrBusy
+	if index.hasConnectionLocks = isLocked && err == nil; index.hasConnectionLocks {
+		return nil
 	}
-	return err
+	return errors.Join(err, unlock(index.file, livenessRange), unlock(r.database, sharedRange))
 }
 
 // ResumeWrites ends PauseWrites, if that is in effect.
@@ -88,7 +111,7 @@ func (r *Reader) ResumeWrites() (err error) {
 	}
 	if pause.index != nil && pause.index == r.index {
 		_, err = r.index.setWritesBlocked(false)
-		err = errors.Join(err, unlock(r.index.file, livenessRange))
+		err = errors.Join(err, r.updateConnectionLocks())
 	}
 	return errors.Join(err, pause.database.Close())
 }

@@ -37,7 +37,7 @@ func (r *rawIndexState) decode() (wal.IndexState, bool) {
 //   - A reader slot from 1 up prevents a restart of the WAL. With an unused mark it allows every checkpoint.
 //   - Slot 0 prevents checkpoints. So it allows one restart, of frames that were checkpointed before.
 //
-// It never takes the liveness lock or a lock on the database file. Those would disable the checkpoint
+// Only a cutover takes the liveness lock and a lock on the database file. Those disable the checkpoint
 // at the application's last close, after which the database file alone is expected to be complete.
 type sharedIndex struct {
 	file    *os.File
@@ -45,6 +45,7 @@ type sharedIndex struct {
 	// readerSlot is 0 if no reader slot is held.
 	readerSlot                      int
 	blocksCheckpoints, blocksWrites bool
+	hasConnectionLocks              bool
 }
 
 // openLiveIndex returns nil unless another process uses the wal-index at path. A stale one may describe any WAL.

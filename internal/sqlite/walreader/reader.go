@@ -70,6 +70,7 @@ type Reader struct {
 	busySince     time.Time
 	transaction   Transaction
 	pause         *writePause
+	retainsWAL    bool
 }
 
 // Open continues after cursor, all of whose later commits were made after watermark. It calls wake, which must not
@@ -183,7 +184,8 @@ func (r *Reader) closeIndex() error {
 	}
 	r.index, r.explained = nil, nil
 	r.timeline.update(func() { r.timeline.index, r.timeline.raw, r.timeline.isSettled = nil, rawIndexState{}, false })
-	return errors.Join(r.watcher.update(func() { r.events.expectsCheckpoints = false }), r.watcher.watchIndex(r.events, false), index.close())
+	return errors.Join(r.watcher.update(func() { r.events.expectsCheckpoints = false }), r.watcher.watchIndex(r.events, false),
+		index.close(), unlock(r.database, sharedRange))
 }
 
 func (r *Reader) closeLog() error {

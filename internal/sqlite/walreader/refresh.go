@@ -73,7 +73,7 @@ func (r *Reader) refreshHead() error {
 			return err
 		}
 		isObsolete := r.log != nil && (events.walEpoch != r.log.epoch || events.isReplaced)
-		err := r.detectOverwrite(events)
+		err := errors.Join(r.updateConnectionLocks(), r.detectOverwrite(events))
 		if err != nil {
 			return err
 		}
@@ -187,6 +187,7 @@ func (r *Reader) readFirstHead() (wal.IndexHeader, error) {
 	r.index, r.explained = index, nil
 	r.timeline.update(func() { r.timeline.index, r.timeline.isValid = index, false })
 	_, err = index.setCheckpointsBlocked(true)
+	err = errors.Join(err, r.updateConnectionLocks())
 	head, headErr := r.lockHead(time.Time{})
 	if watchErr := r.watcher.watchIndex(r.events, true); !errors.Is(watchErr, fs.ErrNotExist) {
 		err = errors.Join(err, watchErr)

@@ -13,6 +13,10 @@ for line in sys.stdin:
         elif line == ".hash-and-close\n":
             with closing(sqlite3.connect(sys.argv[1], timeout=60)) as temporary:
                 print(hashlib.sha256(temporary.serialize()).hexdigest())
+        elif line.startswith(".run-and-close "):
+            with closing(sqlite3.connect(sys.argv[1], isolation_level=None, timeout=60)) as temporary:
+                temporary.execute("PRAGMA synchronous=OFF")
+                temporary.execute(line.partition(" ")[2])
         else:
             for row in connection.execute(line).fetchall():
                 print("|".join(map(str, row)))
