@@ -332,16 +332,18 @@ func TestResyncDetectsEveryDiscontinuity(t *testing.T) {
 			d.requireUncaptured(previousCount, cause(d, agent))
 		}
 
-		// No event announces a write that bypasses an open connection's WAL.
+		// No event announces a store to a mapping of the file.
 		d.commit("INSERT INTO items VALUES (1000, 'the original text')", "PRAGMA wal_checkpoint(TRUNCATE)")
 		status := d.waitForBackup()
 		image, err := os.ReadFile(d.path)
 		require.NoError(t, err)
-		file, err := os.OpenFile(d.path, os.O_WRONLY, 0)
+		file, err := os.OpenFile(d.path, os.O_RDWR, 0)
+		require.NoError(t, err)
+		mapping, err := syscall.Mmap(int(file.Fd()), 0, len(image), syscall.PROT_WRITE, syscall.MAP_SHARED)
 		require.NoError(t, err)
 		offset := strings.Index(string(image), "original")
-		_, err = file.WriteAt([]byte("modified"), int64(offset))
-		require.NoError(t, errors.Join(err, file.Close()))
+		copy(mapping[offset:], "modified")
+		require.NoError(t, errors.Join(syscall.Munmap(mapping), file.Close()))
 		copy(image[offset:], "modified")
 		d.records = append(d.records, record{stocksqlite.HashImage(image), d.records[len(d.records)-1].end, time.Now().Add(time.Hour)})
 		agent.waitForLog("an audit found 1 pages")
