@@ -80,7 +80,7 @@ func (m sessionManager) checkStaffToken(login *http.Request, token string) error
 	case code >= http.StatusTooManyRequests:
 		return failure.Errorf(failure.Unavailable, "the node cannot check a staff token now; try again, or use the admin token")
 	case code != http.StatusOK || json.Unmarshal(response.Body.Bytes(), &caller) != nil || !caller.Role.IsStaffRole():
-		return failure.Errorf(failure.Forbidden, "this is neither a valid staff token nor the admin token of the cluster")
+		return failure.Errorf(failure.Forbidden, "this is not the admin token of the cluster, nor a valid staff token")
 	}
 	return nil
 }
