@@ -129,7 +129,6 @@ func (l *Log) flushAllNodes(ctx context.Context) (unconfirmed []string) {
 
 // Close uploads the remaining records. If that fails, they wait for the next start.
 func (l *Log) Close() {
-	l.tasks.Close()
 	// A store that has held up the seal must not hold up the stop again.
 	startTime := cmp.Or(l.stalledSince.Load(), new(time.Now()))
 	ctx, cancel := context.WithDeadline(context.Background(), startTime.Add(flushTimeout))
@@ -137,5 +136,6 @@ func (l *Log) Close() {
 	if err := l.Flush(ctx); err != nil {
 		slog.Warn("audit records stay on this node's disk until its next start", "error", err)
 	}
+	l.tasks.Close() // A cancelled upload could reach the store after the stop, so Flush has waited for it.
 	l.spool.close()
 }
