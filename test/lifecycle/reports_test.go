@@ -35,7 +35,8 @@ func TestUsageSurvivesMovesRestartsFailoversAndDeletion(t *testing.T) {
 		runRequests()
 		f.moveTenant(f.Machines[(slices.Index(f.Machines, f.owner)+1)%len(f.Machines)])
 		runRequests()
-		require.Equal(f.t, expected, f.getUsage(name).UsageCounts)
+		moved := f.getUsage(name)
+		require.Equal(f.t, []any{expected, f.waitForStatus().SizeBytes}, []any{moved.UsageCounts, moved.DatabaseBytes})
 
 		runRequests()
 		f.useOtherNode(f.owner)

@@ -67,6 +67,7 @@ func newTenant(owner *executor, name string) *Tenant {
 	tenant.database = &database{executor: owner, name: name, share: tenant.share, getBackup: tenant.getBackup}
 	tenant.retention = &logRetention{executor: owner, log: tenant.log, database: tenant.database}
 	tenant.usage = owner.host.Usage.OpenAccount(&usageSubject{tenant: tenant})
+	tenant.usage.MarkChanged()
 	owner.setTenant(tenant)
 	return tenant
 }

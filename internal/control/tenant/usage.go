@@ -35,6 +35,9 @@ func (s *usageSubject) GetManifest() *manifest.Manifest {
 
 func (s *usageSubject) MeasureSizes(ctx context.Context) (sizes adminapi.UsageSizes, err error) {
 	t, m := s.tenant, s.GetManifest()
+	if m.Owner.Stream.Node != t.host.Config.NodeID && !m.IsDeleted() {
+		return sizes, t.host.newNotOwnerError(t.id) // Its sizes would bear the epoch of the next owner.
+	}
 	if sizes.Deleted = m.IsDeleted(); !sizes.Deleted {
 		sizes.DatabaseBytes = t.getSizeBytes()
 	}

@@ -6,6 +6,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
 )
 
@@ -14,6 +15,7 @@ type Subject interface {
 	// GetManifest returns nil while the tenant has none.
 	GetManifest() *manifest.Manifest
 	// MeasureSizes may be called after the tenant has left the node. Only one call runs at a time.
+	// It is repeated after any error but damage and failure.NotOwner.
 	MeasureSizes(ctx context.Context) (adminapi.UsageSizes, error)
 }
 
@@ -67,7 +69,9 @@ func (a *Account) takeEntry(ctx context.Context, notBefore, notAfter chain.Time)
 	hasNews = taken.getCounts() != adminapi.UsageCounts{}
 	sizes, err := a.subject.MeasureSizes(ctx)
 	if err != nil {
-		a.MarkChanged()
+		if !failure.IsDamage(err) && failure.CodeOf(err) != failure.NotOwner {
+			a.MarkChanged()
+		}
 		return taken, hasNews
 	}
 	today := truncateTime(time, sizeInterval)

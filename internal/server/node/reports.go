@@ -6,7 +6,6 @@ import (
 
 	"bilberry.dev/bilberry/internal/backup"
 	"bilberry.dev/bilberry/internal/base/adminapi"
-	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/task"
 	"bilberry.dev/bilberry/internal/control/audit"
 	"bilberry.dev/bilberry/internal/control/usage"
@@ -63,9 +62,6 @@ func (s dormantSubject) GetManifest() *manifest.Manifest { return s.manifest }
 
 func (s dormantSubject) MeasureSizes(ctx context.Context) (adminapi.UsageSizes, error) {
 	byteCount, err := new(backup.SizeMeasurer).MeasureStoredBytes(ctx, s.store, s.manifest)
-	if failure.IsDamage(err) {
-		err = nil // The archive has expired or is lost, so a repetition would fail too.
-	}
 	return adminapi.UsageSizes{BackupBytes: byteCount, Deleted: true}, err
 }
 
