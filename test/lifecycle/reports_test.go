@@ -49,6 +49,12 @@ func TestUsageSurvivesMovesRestartsFailoversAndDeletion(t *testing.T) {
 		f.takeDown(former)
 		f.waitForFailover(former)
 		runRequests()
+		for _, isDryRun := range []bool{true, false, false} {
+			f.requireSuccess(f.admin.RequestRestore(f.ctx, name, adminapi.RestoreRequest{
+				Point: adminapi.Point{Txid: new(chain.Txid(2))}, DryRun: isDryRun, IdempotencyKey: "once",
+			}))
+		}
+		expected.Commits++
 		f.requireSuccess(f.admin.SyncTenant(f.ctx, name))
 		live := f.getUsage(name)
 		require.Equal(f.t, expected, live.UsageCounts)

@@ -110,6 +110,7 @@ func (t *Tenant) restoreFrom(
 		case err != nil:
 			return outcome, err
 		default:
+			t.usage.CountCommits(1, 0)
 			return t.describeRestore(target.newRecord(undoTxid, key)), nil
 		}
 	}
