@@ -113,7 +113,10 @@ func describeTableRestore(result adminapi.RestoreTableResult) string {
 	for _, list := range []struct {
 		label string
 		names []string
-	}{{"Indexes", result.Indexes}, {"Triggers", result.Triggers}, {"Search indexes", result.SearchIndexes}} {
+	}{
+		{"Indexes", result.Indexes}, {"Triggers", result.Triggers}, {"Search indexes", result.SearchIndexes},
+		{"Triggers that fail writes until their tables and columns exist again", result.BrokenTriggers},
+	} {
 		if len(list.names) > 0 {
 			fmt.Fprintf(&text, "%s: %s\n", list.label, formatSQLName(strings.Join(list.names, ", ")))
 		}

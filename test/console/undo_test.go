@@ -242,6 +242,7 @@ func TestRevertCanCompareOnlyCurrentValues(t *testing.T) {
 func TestTableRestoreNamesItsOrphans(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)
+	f.executeSQL("CREATE TRIGGER log_deletion AFTER DELETE ON orders BEGIN INSERT INTO absent VALUES (1); END")
 	point := f.executeSQL("CREATE TABLE payments(order_id REFERENCES orders)")
 	f.writeSegment(2)
 	f.executeSQL("INSERT INTO payments VALUES (1), (2)")
@@ -249,6 +250,7 @@ func TestTableRestoreNamesItsOrphans(t *testing.T) {
 	b.clickElement("#show-tables")
 	b.clickElement(`[aria-label="Restore the table orders"]`)
 	b.waitForText("#plan", "leaves 2 rows whose foreign key has no parent")
+	b.waitForText("#plan", "These triggers will fail writes")
 	b.confirmPlan("Replace table", "shop")
 	b.waitForText("#outcome", "Table restored")
 	require.Equal(t, "0", f.queryValue("shop", "SELECT count(*) FROM orders"))

@@ -151,6 +151,8 @@ type RestoreTableReport struct {
 	ReplacedRowCount *int64   `json:"replaced_row_count,omitempty"`
 	Indexes          []string `json:"indexes"`
 	Triggers         []string `json:"triggers"`
+	// BrokenTriggers has those of Triggers that refer to a missing table or column, and so fail the writes that fire them.
+	BrokenTriggers []string `json:"broken_triggers,omitempty"`
 	// SearchIndexes has the virtual tables that were restored or rebuilt to match the table.
 	SearchIndexes []string `json:"search_indexes"`
 	// OrphanCount is the number of rows that RestoreTableRequest.AllowOrphans has allowed.

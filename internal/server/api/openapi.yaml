@@ -1048,6 +1048,7 @@ components:
             replaced_row_count: *integer
             indexes: {type: array, items: *string}
             triggers: {type: array, items: *string}
+            broken_triggers: {type: array, items: *string, description: The triggers that refer to a missing table or column.}
             search_indexes: {type: array, items: *string, description: The virtual tables that were restored or rebuilt with it.}
             orphan_count: *integer
             receipt: *receipt

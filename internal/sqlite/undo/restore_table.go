@@ -2,6 +2,7 @@ package undo
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -186,6 +187,12 @@ func (r *tableRestore) listAttachedObjects() schema {
 		return nil
 	}
 	if !r.isRenamed() {
+		for _, object := range triggers {
+			// A search index may return with the table.
+			if parsed := parseTrigger(object); !r.writesSearchIndex(parsed) && r.isBroken(parsed) {
+				r.report.BrokenTriggers = append(r.report.BrokenTriggers, object.name)
+			}
+		}
 		return slices.Concat(schema{r.source}, r.past.schema.listAttached(kindIndex, r.source.name), triggers)
 	}
 	// A change to a second copy of the rows must not reach the search index of the first. A change to
@@ -193,8 +200,7 @@ func (r *tableRestore) listAttachedObjects() schema {
 	cascadedEvents := r.past.listCascadedEvents(r.source.name)
 	for _, object := range triggers {
 		parsed := parseTrigger(object)
-		writesIndex := slices.ContainsFunc(r.pastIndexes, func(index *searchIndex) bool { return len(parsed.listStatements(index.name)) > 0 })
-		if !writesIndex && !slices.Contains(cascadedEvents, parsed.event) {
+		if !r.writesSearchIndex(parsed) && !slices.Contains(cascadedEvents, parsed.event) && !r.isBroken(parsed) {
 			r.execute(parsed.buildTemporary())
 		}
 	}
@@ -205,6 +211,27 @@ func (r *tableRestore) listAttachedObjects() schema {
 		r.execute("DROP TRIGGER temp." + quote(object.name))
 	}
 	return renamed
+}
+
+func (r *tableRestore) writesSearchIndex(t *trigger) bool {
+	return slices.ContainsFunc(r.pastIndexes, func(index *searchIndex) bool { return len(t.listStatements(index.name)) > 0 })
+}
+
+// isBroken reports whether a trigger of the staged table refers to a table or column that the live database lacks.
+// SQLite resolves those names when a table is renamed, and not when the trigger is created.
+func (r *tableRestore) isBroken(t *trigger) bool {
+	r.execute("SAVEPOINT trial")
+	defer r.execute("RELEASE trial")
+	defer r.execute("ROLLBACK TO trial")
+	if r.execute(t.buildTemporary()); r.err != nil {
+		return false
+	}
+	_, err := r.engine.Execute(r.timedCtx, &engine.Statement{SQL: "ALTER TABLE temp." + quote(r.source.name) + ` RENAME TO "bilberry trial"`}, nil)
+	if statementError, ok := errors.AsType[*engine.Error](err); ok && statementError.Code == "SQLITE_ERROR" {
+		return true
+	}
+	r.setError(err)
+	return false
 }
 
 // listCascadedEvents returns the trigger events that the actions of the foreign keys of table cause in it.

@@ -70,6 +70,16 @@ func TestForeignKeyActionFiresNoTriggerOfACopy(t *testing.T) {
 	require.Equal(t, "'delete'; 'update'", d.query("SELECT * FROM log ORDER BY 1"))
 }
 
+func TestTriggerWhoseTableIsMissingIsReportedOrLeftOutOfACopy(t *testing.T) {
+	d := openTenant(t, enginetest.Options{}, customers+`; CREATE TABLE log(line);
+		CREATE TRIGGER logged AFTER UPDATE ON c BEGIN INSERT INTO log VALUES (new.id); END;
+		CREATE TRIGGER touch AFTER INSERT ON c BEGIN UPDATE c SET seen = 1 WHERE id = new.id; END`, "DROP TABLE c; DROP TABLE log")
+	require.Equal(t, []string{"old_touch"}, d.requireRestore(adminapi.RestoreTableRequest{Table: "c", NewName: "old"}).Triggers)
+	require.Equal(t, []string{"logged"}, d.requireRestore(adminapi.RestoreTableRequest{Table: "c"}).BrokenTriggers)
+	d.requireRestore(adminapi.RestoreTableRequest{Table: "log"})
+	require.Empty(t, d.requireRestore(adminapi.RestoreTableRequest{Table: "c", Replace: true}).BrokenTriggers)
+}
+
 func TestReplacementKeepsChildrenAndTheSequence(t *testing.T) {
 	d := openTenant(t, enginetest.Options{}, `CREATE TABLE p(id INTEGER PRIMARY KEY AUTOINCREMENT, name);
 		CREATE TABLE c(p REFERENCES p ON DELETE CASCADE); INSERT INTO p VALUES (1, 'a'); INSERT INTO c VALUES (1)`,

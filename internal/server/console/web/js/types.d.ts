@@ -109,6 +109,7 @@ export interface RestoreTableResult {
   replaced_row_count?: number;
   indexes: string[];
   triggers: string[];
+  broken_triggers?: string[];
   search_indexes: string[];
   orphan_count?: number;
   receipt: Receipt;

@@ -90,6 +90,8 @@ export function confirmTableRestore(tenant, commit, table) {
             ? createNotice("neutral", `This creates the table “${report.table}”`, summary)
             : createNotice("warning", `This replaces the live table “${report.table}” and its ${formatQuantity(replacedCount, "row")}`, summary),
           orphanCount > 0 && createNotice("bad", `This leaves ${formatQuantity(orphanCount, "row")} whose foreign key has no parent`),
+          report.broken_triggers !== undefined &&
+            createNotice("bad", "These triggers will fail writes until their tables and columns exist again", report.broken_triggers.join(", ")),
           createFields({ Indexes: [...report.indexes, ...report.search_indexes].join(", ") || "None", Triggers: report.triggers.join(", ") || "None" }),
         ],
       };
