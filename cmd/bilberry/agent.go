@@ -3,6 +3,8 @@ package main
 import (
 	"errors"
 	"log/slog"
+	"os"
+	"runtime"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -10,6 +12,10 @@ import (
 	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/server/agent"
 )
+
+// maxAgentCoreCount applies unless GOMAXPROCS is set. The agent's steps are short, so with more cores
+// the scheduler's search for work costs more than it gains: see journal/agent-benchmark.md.
+const maxAgentCoreCount = 4
 
 // sizeFlag is a positive number of bytes.
 type sizeFlag struct{ byteCount *int64 }
@@ -71,6 +77,9 @@ func runAgent(command *cobra.Command, options agent.Options, directory agent.Dir
 		return newUsageError("--on-spool-full is %q, expected %s or %s", options.OnSpoolFull, agent.RefuseWrites, agent.Resync)
 	} else if options.AuditInterval < time.Second {
 		return newUsageError("--audit-interval is %s, expected at least 1s", options.AuditInterval)
+	}
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxAgentCoreCount))
 	}
 	running, err := newAgent(command, options)
 	if err != nil {
