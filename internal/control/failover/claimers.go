@@ -36,6 +36,12 @@ const listClaimersMethod peer.Method[string, claimers] = "list_claimers"
 const (
 	claimerLifetime     = 10 * time.Second
 	claimerPollInterval = 100 * time.Millisecond
+	// With many failed nodes, each adds claimerPollSpacing to the interval. Every survivor of a zone may
+	// wait for every node of it, so its calls must not grow with their number. See journal/lost-zone-at-peak.md.
+	claimerPollSpacing     = 15 * time.Millisecond
+	maxClaimerPollInterval = 2 * time.Second
+	// claimerPollTimeout is long, because a cancelled call closes its connection and the next one dials.
+	claimerPollTimeout = 3 * time.Second
 	// outdatedReplicaTimeout is how long a node may be silent before its last known replicas should be failing it over.
 	outdatedReplicaTimeout = 5 * time.Second
 )
@@ -47,11 +53,19 @@ type claimers = map[chain.TenantID]peer.Address
 type claimerTable struct {
 	mutex  sync.Mutex
 	byNode map[string]*failedNode
+	// runningPolls holds the pollKey of each call in progress. It outlasts the entries of byNode.
+	runningPolls sync.Map
 }
+
+type pollKey struct{ node, replica string }
 
 type failedNode struct {
 	claimers claimers
+	expiry   *time.Timer
 	polledAt time.Time
+	// hasPollResult is set once a poll has ended. workingReplica is the one whose last answer showed claims.
+	hasPollResult  bool
+	workingReplica string
 	// awaited holds the tenants that have been looked for since polledAt.
 	awaited map[chain.TenantID]bool
 	// hasCurrentReplicas is set once a replica has stated that it fails the node over, or the index is being read.
@@ -59,13 +73,14 @@ type failedNode struct {
 	indexedReplicas    []string
 }
 
-// updateNode calls update, under the mutex, with the entry of node. An entry lasts for claimerLifetime.
+// updateNode calls update, under the mutex, with the entry of node. An entry lasts for claimerLifetime,
+// from its creation or from the last claim that this node has arranged.
 func (t *claimerTable) updateNode(node string, update func(*failedNode)) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.byNode[node] == nil {
 		t.byNode[node] = &failedNode{claimers: claimers{}, awaited: map[chain.TenantID]bool{}}
-		time.AfterFunc(claimerLifetime, func() {
+		t.byNode[node].expiry = time.AfterFunc(claimerLifetime, func() {
 			t.mutex.Lock()
 			defer t.mutex.Unlock()
 			delete(t.byNode, node)
@@ -75,7 +90,16 @@ func (t *claimerTable) updateNode(node string, update func(*failedNode)) {
 }
 
 func (t *claimerTable) addClaimers(node string, added claimers) {
-	t.updateNode(node, func(failed *failedNode) { maps.Copy(failed.claimers, added) })
+	t.updateNode(node, func(failed *failedNode) {
+		maps.Copy(failed.claimers, added)
+		if failed.expiry.Stop() {
+			failed.expiry.Reset(claimerLifetime)
+		}
+	})
+}
+
+func (t *claimerTable) getPollIntervalLocked() time.Duration {
+	return min(max(claimerPollInterval, time.Duration(len(t.byNode))*claimerPollSpacing), maxClaimerPollInterval)
 }
 
 func (t *claimerTable) listClaimers(_ context.Context, node string) (result claimers, _ error) {
@@ -113,14 +137,16 @@ func (r *Reassigner) FindClaimer(node string, tenant chain.TenantID) (claimer pe
 		if claimer, found = failed.claimers[tenant]; found {
 			return
 		}
-		if failed.awaited[tenant] = true; time.Since(failed.polledAt) < claimerPollInterval {
+		if failed.awaited[tenant] = true; time.Since(failed.polledAt) < r.claimers.getPollIntervalLocked() {
 			return
 		}
 		request := awaitRequest{Node: node, Tenants: slices.Collect(maps.Keys(failed.awaited))}
 		failed.polledAt = time.Now()
 		clear(failed.awaited)
 		for _, replica := range r.listReplicasLocked(node, failed) {
-			go r.pollReplica(replica, request)
+			if _, isRunning := r.claimers.runningPolls.LoadOrStore(pollKey{node, replica}, true); !isRunning {
+				go r.pollReplica(replica, request)
+			}
 		}
 	})
 	return claimer, found
@@ -128,12 +154,15 @@ func (r *Reassigner) FindClaimer(node string, tenant chain.TenantID) (claimer pe
 
 // listReplicasLocked starts a read of the stream index if no probe has shown the replicas, or those do nothing.
 func (r *Reassigner) listReplicasLocked(node string, failed *failedNode) []string {
-	known := r.members.GetMember(node)
-	timeout := outdatedReplicaTimeout
-	if len(known.LastReady.Replicas) == 0 {
-		timeout = cluster.ProbeTimeout
+	if failed.workingReplica != "" {
+		return []string{failed.workingReplica}
 	}
-	if !failed.hasCurrentReplicas && !known.UnansweredSince.IsZero() && time.Since(known.UnansweredSince) >= timeout {
+	known := r.members.GetMember(node)
+	timeout, hasAskedReplicas := outdatedReplicaTimeout, failed.hasPollResult
+	if len(known.LastReady.Replicas) == 0 {
+		timeout, hasAskedReplicas = cluster.ProbeTimeout, true
+	}
+	if hasAskedReplicas && !failed.hasCurrentReplicas && !known.UnansweredSince.IsZero() && time.Since(known.UnansweredSince) >= timeout {
 		failed.hasCurrentReplicas = true
 		go r.readReplicas(node)
 	}
@@ -154,7 +183,8 @@ func (r *Reassigner) readReplicas(node string) {
 }
 
 func (r *Reassigner) pollReplica(replica string, request awaitRequest) {
-	ctx, cancel := context.WithTimeout(context.Background(), cluster.ProbeTimeout)
+	defer r.claimers.runningPolls.Delete(pollKey{request.Node, replica})
+	ctx, cancel := context.WithTimeout(context.Background(), claimerPollTimeout)
 	defer cancel()
 	// After an error the waiting requests still read their manifests.
 	var response awaitResponse
@@ -165,7 +195,12 @@ func (r *Reassigner) pollReplica(replica string, request awaitRequest) {
 	}
 	r.claimers.updateNode(request.Node, func(failed *failedNode) {
 		maps.Copy(failed.claimers, response.Claimers)
-		failed.hasCurrentReplicas = failed.hasCurrentReplicas || response.RemainingCount > 0
+		failed.hasPollResult = true
+		if response.RemainingCount > 0 {
+			failed.hasCurrentReplicas, failed.workingReplica = true, replica
+		} else if failed.workingReplica == replica {
+			failed.workingReplica = ""
+		}
 	})
 }
 
