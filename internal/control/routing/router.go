@@ -55,6 +55,7 @@ type Location struct {
 type Members interface {
 	GetClient() *peer.Client
 	ListActiveNodes() []string
+	ListKnownNodes() []string
 	GetMember(node string) cluster.Member
 	GetContactRecord(ctx context.Context, node string) (cluster.Record, error)
 	GetUnansweredDuration(node string) time.Duration
@@ -86,6 +87,10 @@ type Router struct {
 	// storeLossAt is the time of the last ReportStoreLoss, or nil.
 	storeLossAt atomic.Pointer[time.Time]
 
+	// lookupCount is the number of running lookups. storeLookups bounds those that read the store for an owner that is down.
+	lookupCount  atomic.Int64
+	storeLookups *rate.Limiter
+
 	manifestRereads, upgradeCalls *rate.Limiter
 	indexReadInterval             time.Duration
 	unservedStreams               *expirable.LRU[chain.StreamID, *unservedStream]
@@ -112,6 +117,7 @@ func NewRouter(
 		directory:         membership.Directory,
 		formatGate:        membership.FormatGate,
 		cache:             expirable.NewLRU[string, Location](routeCacheSize, nil, 0),
+		storeLookups:      rate.NewLimiter(maxClusterLookupRate, maxClusterLookupRate),
 		manifestRereads:   rate.NewLimiter(maxManifestRereadRate, maxManifestRereadRate),
 		upgradeCalls:      rate.NewLimiter(maxUpgradeCallRate, maxUpgradeCallRate),
 		indexReadInterval: 2 * failoverTimeout,
@@ -147,19 +153,16 @@ func (r *Router) Locate(ctx context.Context, name string, refresh bool) (Locatio
 func (r *Router) waitForOwner(ctx context.Context, name string, refresh bool) (Location, error) {
 	ctx, cancel := context.WithTimeout(ctx, routeTimeout)
 	defer cancel()
-	if previous, found := r.cache.Peek(name); found {
-		r.cache.Remove(name)
-		if location, found := r.followOwner(ctx, previous); found {
-			r.cache.Add(name, location)
-			return location, nil
-		}
+	r.lookupCount.Add(1)
+	defer r.lookupCount.Add(-1)
+	hint, found := r.findHintedOwner(ctx, name, refresh)
+	if found {
+		r.cache.Add(name, hint)
+		return hint, nil
 	}
-	// After a failed route the store decides, since the directory may have supplied that route.
-	if !refresh {
-		if location, found := r.findRegisteredOwner(ctx, name); found {
-			r.cache.Add(name, location)
-			return location, nil
-		}
+	if hint.Node != "" && ctx.Err() != nil {
+		return Location{}, failure.Errorf(failure.Unavailable,
+			"tenant %q has had no reachable owner for %s: its owner, node %s, is unreachable or recovering", name, routeTimeout, hint.Node)
 	}
 	for {
 		location, err := r.findOwner(ctx, name)
@@ -175,9 +178,41 @@ func (r *Router) waitForOwner(ctx context.Context, name string, refresh bool) (L
 	}
 }
 
-// findRegisteredOwner returns the owner that the directory has for name, if that node is ready. A request
+// findHintedOwner finds the owner of name without the store. If it does not, hint is the owner that it waited for, or zero.
+func (r *Router) findHintedOwner(ctx context.Context, name string, refresh bool) (hint Location, found bool) {
+	previous, isCached := r.cache.Peek(name)
+	if isCached {
+		r.cache.Remove(name)
+		if location, found := r.followOwner(ctx, previous); found {
+			return location, true
+		}
+	}
+	// If the owner of a failed route is ready, the store decides, since the directory may have supplied that route.
+	isPreviousDown := isCached && r.isDown(previous.Node)
+	if refresh && isCached && !isPreviousDown {
+		return Location{}, false
+	}
+	// A refresh without a route follows a lookup that has failed, and likewise accepts no ready owner.
+	if hint, found = r.findRegisteredOwner(ctx, name); found {
+		if refresh && (!isCached || hint.Node == previous.Node) {
+			return Location{}, false
+		}
+		return hint, true
+	}
+	if hint.Node == "" && isPreviousDown {
+		hint = previous
+	}
+	if hint.Node != "" {
+		if location, found := r.waitForDownOwner(ctx, hint); found {
+			return location, true
+		}
+	}
+	return hint, false
+}
+
+// findRegisteredOwner returns the owner that the directory has for name, and whether that node is ready. A request
 // is forwarded only to a node that has just answered a probe, so this probe is no additional call.
-func (r *Router) findRegisteredOwner(ctx context.Context, name string) (_ Location, found bool) {
+func (r *Router) findRegisteredOwner(ctx context.Context, name string) (_ Location, isReady bool) {
 	entries := r.directory.FindFirst(ctx, name)
 	// A node finds its own tenants without a route, so an entry that names it is usually from before a move.
 	if len(entries) == 0 || entries[0].Owner == r.node {
@@ -192,7 +227,8 @@ func (r *Router) findRegisteredOwner(ctx context.Context, name string) (_ Locati
 		}
 	}
 	known := r.members.GetMember(owner)
-	return Location{entries[0].Tenant, known.Record.Address}, known.Status.Ready && time.Since(known.ProbedAt) < cluster.ProbeTimeout
+	location := Location{entries[0].Tenant, peer.Address{Node: owner, URL: known.Record.URL}}
+	return location, known.Status.Ready && time.Since(known.ProbedAt) < cluster.ProbeTimeout
 }
 
 // followOwner waits, without the store, until an owner that has just gone down is back or is replaced.
@@ -225,14 +261,15 @@ func (r *Router) followOwner(ctx context.Context, previous Location) (_ Location
 	return Location{}, false
 }
 
-// pollNode returns what is known of node after a probe, which all lookups share, or after ownerPollInterval.
+// pollNode returns what is known of node after a probe, which all lookups share, or after the poll interval.
 // It starts none while the last one is that recent and ended after startTime.
 func (r *Router) pollNode(ctx context.Context, node string, startTime time.Time) cluster.Member {
 	var probed <-chan singleflight.Result
-	if last := r.members.GetMember(node).ProbedAt; last.Before(startTime) || time.Since(last) >= ownerPollInterval {
+	interval := r.getPollInterval()
+	if last := r.members.GetMember(node).ProbedAt; last.Before(startTime) || time.Since(last) >= interval {
 		probed = r.members.StartSharedProbe(node)
 	}
-	timeout := time.After(ownerPollInterval)
+	timeout := time.After(interval)
 	select {
 	case result := <-probed:
 		if result.Err != nil {
