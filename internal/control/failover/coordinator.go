@@ -29,6 +29,8 @@ import (
 
 const (
 	claimConcurrency = 256
+	// minZoneNodeCount is the number of silent nodes from which every failover counts as large.
+	minZoneNodeCount = 4
 	// maxFailoverDuration is how long a silent node counts as being failed over. A zone of 333,000 tenants takes 7 minutes.
 	maxFailoverDuration = 10 * time.Minute
 )
@@ -134,11 +136,13 @@ func (c *Coordinator) claimTenants(
 	ctx context.Context, id chain.StreamID, index pack.Index, tenants []chain.TenantID,
 ) error {
 	reassign, self := c.Reassigner.ReassignTenant, c.Members.Self().Node
+	// The claims of a small node are slow too if they compete with those of a zone.
+	isLarge := len(tenants) > idleBurst || c.countSilentNodes() >= minZoneNodeCount
 	if len(index.Replicas) > 0 && index.Replicas[0] == self {
 		reassign = func(ctx context.Context, request ClaimRequest) error {
-			return c.Reassigner.reassignUnclaimed(ctx, request, len(tenants) > idleBurst)
+			return c.Reassigner.reassignUnclaimed(ctx, request, isLarge)
 		}
-	} else if len(index.Replicas) > 0 && len(tenants) > idleBurst {
+	} else if len(index.Replicas) > 0 && isLarge {
 		c.Reassigner.waitForReplica(ctx, index.Replicas[0], id.Node)
 	}
 	queue := newClaimQueue(tenants, index)
