@@ -194,7 +194,7 @@ func (m *Membership) watchNode(ctx context.Context, address peer.Address, timeou
 				cancel(failure.Errorf(failure.Unavailable, "node %s has not answered a probe for %s", address.Node, timeout))
 			case isOverdue && known.Status.Failed && known.ProbedAt.After(startTime):
 				cancel(failure.Errorf(failure.Unavailable, "node %s has stopped serving because of a fault of its machine", address.Node))
-			case time.Since(known.ProbedAt) >= WatchInterval:
+			case time.Since(known.ProbedAt) >= getWatchProbeInterval(known):
 				m.StartSharedProbe(address.Node)
 			}
 		}
@@ -203,6 +203,14 @@ func (m *Membership) watchNode(ctx context.Context, address peer.Address, timeou
 		timer.Stop()
 		cancel(nil)
 	}
+}
+
+// getWatchProbeInterval is longer for a node that answers. Every other node may wait for a slow one, and their probes slow it further.
+func getWatchProbeInterval(known Member) time.Duration {
+	if known.ProbeErr == nil && known.Status.Ready {
+		return ProbeTimeout
+	}
+	return WatchInterval
 }
 
 // StartSharedProbe starts a probe of node, unless one is running for another call. The channel receives its result.
