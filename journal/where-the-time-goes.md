@@ -18,7 +18,7 @@ One run, of the product code of `a1d53f2d`, with default settings and no TLS.
 
 - 400 nodes in three failure domains, with 20,000 tenants. Two nodes (`GOMAXPROCS=4`) and one load generator shared each of 200 virtual machines with 8 cores. Every request entered at a random node, and nothing was placed by hand.
 - **Sizes were a twentieth of the workload's, and at most 500 MB**: 197 GB, since a machine had 24 GB of disk. Rates were not scaled.
-- The store was 32 emulators with profile `s3`, on 4 cores each. **They throttled nothing**: each enforced the whole limit of a prefix, at `--partition-depth 2`. The first attempt, with divided limits, did not start (see below), and used a fifth of the budget.
+- The store was 32 emulators with profile `s3`, on 4 cores each. **They throttled nothing**: each enforced S3's whole limit for `streams/`, for `tenants/` and so on (`--partition-depth 2`). The first attempt, with divided limits, did not start (see below), and used a fifth of the budget.
 - The machines were linked by tunnels in user space, with a round trip of at least 2 ms. Their hosts took 10% of the cores' time, and over 30% from 13 machines. A fixed loop ran 1.5 times faster on the median machine than on the slowest.
 - Periods were short. The steady one included no garbage collection, and no compaction of small tenants. The [first release's run](first-release-fleet-figures.md) is not comparable: it forwarded nothing, and had half the messages.
 
@@ -61,7 +61,7 @@ A node's CPU profile has no peak: SQL execution 14%, forwarding 7%, system calls
 
 ## What broke
 
-1. **A lost zone.** Each survivor asked both replicas of each of the 132 lost nodes for claimers ten times a second, whether or not the last call had returned: up to 700,000 calls a second in the cluster. A call that timed out closed its connection, and the next one dialled. Each survivor also read the name and manifest of every lost tenant for which it had a request, again every 5 s. The store served 161,000 reads a second on average and stopped answering restores. The survivors then fenced each other: the tenants that they listed fell from 15,600 to 2,700 in 45 s.
+1. **A lost zone.** Each survivor asked both replicas of each of the 132 lost nodes for claimers ten times a second, whether or not the last call had returned: up to 700,000 calls a second in the cluster. A call that timed out closed its connection, and the next one dialled. Each survivor also read the name and manifest of every lost tenant for which it had a request, again every 5 s. The store served 161,000 reads a second on average and stopped answering restores. The survivors then fenced each other: the tenants that they listed fell from 15,600 to 2,700 in 45 s. Both are [bounded now](lost-zone-at-peak.md).
 2. **A slow machine.** One that keeps half of its cores answers probes often enough to keep its tenants, or to get them back, but publishes a minute late. Each such machine also delays the requests that enter through it.
 3. **Founding with 400 nodes at once**, on emulators that divide a prefix's limit by 32. No node was ready after 100 s, and 838,000 requests were throttled. Every node polls the anchor and lists the bucket while there is no cluster. One key gets only 172 reads a second there, and a listing counts 32 times, so S3 itself may have coped. Start a few nodes first.
 
@@ -71,5 +71,5 @@ The budget ended before more load and more tenants were tried on 400 nodes. A re
 |-|-|
 | None: 45,000 txn/s | 98.9% acknowledged; lag 1.9 s; commit p50 35 ms. The hosts took 9 to 24% in these periods. |
 | 1.5 times the load | 89% acknowledged, 59,900 txn/s; the rest was refused with `rate_limited`. Lag 1.2 s. Nothing was fenced. |
-| A bucket that has not split its top-level prefixes, with 9% of S3's limits | Lag 26 s and forks of 20 s. Reads of packs, for forks and moves, filled the limit of `streams/`, and index writes need reads there too. |
+| One partition for the whole cluster, with 9% of S3's limits | Lag 26 s and forks of 20 s. Reads of packs, for forks and moves, filled the limit, and index writes need reads too. |
 | A frozen zone | Steady tenants writable after 13; 20; 24 s (half; 90%; last). The 24 survivors carried 78% of the load after a minute. All 556 restores were exact. |
