@@ -20,7 +20,7 @@ Marks end with a deleted tenant's backup. If they outlasted it, an owner token c
 
 `head - target` is wrong by 10^12 across a gap. After an earlier restore it counts that restore and its discarded commits again, so an immediate undo would claim to discard something. The count is instead the difference of two lineages, which needs a link for each restore. Only a switch had one.
 
-The link is written in the background, which keeps a manifest write out of the reply. If the owner dies first, the restore counts as a commit, so the count is too high. Gaps expire with the history while marks do not; every gap adds a multiple of 10^12, so the remainder removes them without a record.
+The link is written in the background, which keeps a manifest write out of the reply. If the owner died first, the restore counted as a commit, so the write of the undo generation now carries a pending link ([t173](bugs/t173-discarded-count-after-a-crash.md)). Gaps expire with the history while marks do not; every gap adds a multiple of 10^12, so the remainder removes them without a record.
 
 ## Restoring once
 

@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 )
 
 func TestDiscardedCommitCountEqualsTheDifferenceOfTwoCommitSets(t *testing.T) {
@@ -47,6 +49,19 @@ func TestDiscardedCommitCountEqualsTheDifferenceOfTwoCommitSets(t *testing.T) {
 
 func TestDiscardedCommitCountOmitsGapsThatHaveExpired(t *testing.T) {
 	require.EqualValues(t, 5, new(Manifest).CountDiscardedCommits(RecoveryGapTxidCount+GapTxidCount+8, 3))
+}
+
+func TestDiscardedCommitCountOutlastsTheRestoreRecords(t *testing.T) {
+	m := &Manifest{}
+	const restoreCount = MaxRestoreRecordCount + 1
+	for index := range chain.Txid(restoreCount) { // Each odd txid is a commit, which the next txid discards.
+		m.AddRestoreRecord(RestoreRecord{Txid: 2*index + 2, ParentTxid: 2 * index})
+	}
+	var violation error
+	if count := m.CountDiscardedCommits(2*restoreCount, 0); count != 0 {
+		violation = fmt.Errorf("%d commits are discarded, expected 0", count)
+	}
+	knownbug.ExpectFailure(t, "t174", "^2 commits are discarded", violation)
 }
 
 func TestManifestKeepsTheLatestRestoreRecords(t *testing.T) {
