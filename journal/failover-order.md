@@ -49,3 +49,17 @@ Every acknowledged write was found in each finished run, also after one frozen n
 In the simulation a claim takes 21 to 26 reads and about 7 peer calls on 40 nodes, periodic ones included, and `TestFailoverCostsTheSameForEachTenantOnAnyNumberOfNodes` holds that on 5 and 40. Of the reads, 5 are time records of format 4, which the first audit after a load still looks for.
 
 By calculation, a zone of 333,000 tenants is owned again after 7 minutes. Its 17,000 active tenants need 90,000 reads of `tenants/`, which is 16 s on a prefix that S3 has never split.
+
+## Why all tenants were owned later than before
+
+We suspected the flat keys of the witnesses. They are not the cause, and the table of options above is wrong about the limit. The emulator takes the first element of a key in the bucket, and that is the cluster's own prefix. **All reads of the cluster therefore share 5,500 a second**, and not only those of `tenants/`. 2,500 claims of 26 reads need 12 s of that, after the 3.5 s of the seal.
+
+`bench dense-loss --duration 32s` on one machine with 32 cores. The first two rows alternated, with the same nodes' code; the last is from another machine.
+
+| Emulator | All owned, s | Active tenants writable, s | Reads for each tenant | Throttled requests |
+|-|-|-|-|-|
+| One limit for the cluster (the default) | 18.2, 18.2 | 4.4, 4.7 | 39 | 22,000 |
+| A limit for `tenants/`, `streams/` and so on (depth 2) | 11.1, 11.1, 11.6 | 4.4 to 4.5 | 26 | 0 |
+| `e1eab94` with its own emulator, which limited each directory | 13.6 | 12.1 | 32 | 0 |
+
+The target of 15 s is still missed on a bucket that S3 has never split. It needs about 22 reads for each tenant, everything else in that time included. A trace of an idle claim has 11 reads up to the swap, and 11 after it: five for time records of format 4, four for the name, one for the load's bound, and one repetition. The second replica then reads three more. Delaying the time records and that check until the failover has ended would be enough by this count. It was not built, because the time records protect timestamps and their order needs its own tests.
