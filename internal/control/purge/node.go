@@ -22,7 +22,7 @@ import (
 
 const (
 	// noticeInterval bounds the delay of a node that missed a purge and did not restart or lose its epoch.
-	noticeInterval    = 10 * time.Minute
+	noticeInterval    = time.Hour
 	noticeConcurrency = 4
 	// releaseDelay lets the tenants release the records that a compaction has covered.
 	releaseDelay = 300 * time.Millisecond
