@@ -10,6 +10,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/testsupport/knownbug"
+	"bilberry.dev/bilberry/internal/tools/emulator"
 )
 
 // delayStoreRequests makes each request take latency to reach the store, so its Date is that much after its sending.
@@ -128,5 +129,22 @@ func TestMoveOnASlowStoreLeavesTimestampsExactAfterARestartOfTheNewOwner(t *test
 		time.Sleep(3 * time.Minute)
 		_, err := l.restorePoint(afterCommit)
 		knownbug.ExpectFailure(l.t, "t101", `is one of txids \d+ to \d+`, err)
+	})
+}
+
+// The resolution begins before its commit is published, and so before the stream has an unchecked pack.
+func TestTimestampThatWaitsThroughAShortOutageResolves(t *testing.T) {
+	runTimeline(t, 3, func(l *timeline) {
+		l.SetStoreClockOffset(700 * time.Millisecond)
+		for range 10 {
+			time.Sleep(time.Minute + 137*time.Millisecond)
+			require.NoError(l.t, l.Store.SetFaults(1, emulator.Rule{Fault: emulator.FaultTimeout, DelayMilliseconds: 500, KeyContains: "streams/"}))
+			l.commitWithoutSync()
+			afterCommit, expectedTxid := chain.AtTime(chain.Now().Add(time.Millisecond)), l.waitForStatus().CommitTxid
+			time.AfterFunc(restore.ClockCheckTimeout+100*time.Millisecond, l.endStoreFaults)
+			receipt, err := l.admin.ResolvePoint(l.ctx, name, afterCommit)
+			require.NoError(l.t, err)
+			require.Equal(l.t, expectedTxid, receipt.Txid)
+		}
 	})
 }

@@ -25,16 +25,17 @@ func (m *Manager) addUncertainTimes(ctx context.Context, request cluster.Uncerta
 // resolvePoint is resolvePublishedPoint that waits for the store to check the tenant's last commits. An answer leaves them
 // unchecked if the store's second changes during a slow request, and a later pack then removes their range.
 func (t *Tenant) resolvePoint(ctx context.Context, store objectstore.Store, point chain.Point) (chain.Position, error) {
-	for deadline := time.Now().Add(restore.ClockCheckTimeout); ; {
-		wasUnchecked := point.Time != nil && t.host.Stream.GetUncheckedAfter() != 0
-		position, err := t.resolvePublishedPoint(ctx, store, point)
-		if failure.CodeOf(err) != failure.TimestampUncertain || !wasUnchecked && t.host.Stream.GetUncheckedAfter() == 0 {
-			return position, err
+	position, err := t.resolvePublishedPoint(ctx, store, point)
+	deadline := time.Now().Add(restore.ClockCheckTimeout)
+	// The first attempt may have read a pack that a checked one has followed since, so there is always a second.
+	for isFinal := false; !isFinal && failure.CodeOf(err) == failure.TimestampUncertain; {
+		if t.host.Stream.GetUncheckedAfter() != 0 && !contextutil.Sleep(ctx, restore.ClockCheckInterval) {
+			break
 		}
-		if time.Now().After(deadline) || !contextutil.Sleep(ctx, restore.ClockCheckInterval) {
-			return position, err
-		}
+		isFinal = t.host.Stream.GetUncheckedAfter() == 0 || time.Now().After(deadline)
+		position, err = t.resolvePublishedPoint(ctx, store, point)
 	}
+	return position, err
 }
 
 // publishUncertainTimes publishes the range of a pause that only the answer to the last pack's upload
