@@ -14,6 +14,8 @@ A checkpoint every 30 s bounds the loss, but a month of them is 86,400 entries f
 
 Uploading each checkpoint at once cost a light tenant on a node of 40 $0.089 a month, against a limit of $0.05, and four logs listed the bucket every minute for a merge. Checkpoints are now uploaded every 5 minutes, and the merging node lists a log after its own uploads, or else once in a day divided by the number of nodes.
 
+A change of sizes alone waits up to 5 minutes for a checkpoint. Without that, a failover on 40 nodes made every new owner write one, 76 further calls between nodes.
+
 Counts are attributed to the tenant's first use in the interval, not to the checkpoint's time. With the latter, a report "until now" would miss what its own flush has just written.
 
 Sizes come from the manifest and the stream's tail in memory. The manifest does not hold the size of archived generations; a new field would miss every existing archive, so an owner reads each archive once.

@@ -1,6 +1,7 @@
 package usage
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 
@@ -25,8 +26,8 @@ type Account struct {
 	subject Subject
 
 	requests, commits, rowsWritten atomic.Int64
-	// firstUse is the chain.Time of the first change since the last checkpoint, or zero.
-	firstUse atomic.Int64
+	// firstChange is the chain.Time of the first change since the last checkpoint, or zero. firstUse is that of the first count.
+	firstChange, firstUse atomic.Int64
 	// reportedSizes, which only a checkpoint uses, were reported on the day that starts at reportedDay.
 	reportedSizes adminapi.UsageSizes
 	reportedDay   chain.Time
@@ -38,26 +39,35 @@ func (m *Meter) OpenAccount(subject Subject) *Account { return &Account{meter: m
 // CountRequest counts one SQL request.
 func (a *Account) CountRequest() {
 	a.requests.Add(1)
-	a.MarkChanged()
+	a.markUsed()
 }
 
 // CountCommits counts commitCount commits that wrote rowCount rows.
 func (a *Account) CountCommits(commitCount, rowCount int64) {
 	a.commits.Add(commitCount)
 	a.rowsWritten.Add(rowCount)
-	a.MarkChanged()
+	a.markUsed()
 }
 
-// MarkChanged makes the next checkpoint measure the tenant's sizes.
-func (a *Account) MarkChanged() {
+func (a *Account) markUsed() {
 	if a.firstUse.Load() == 0 && a.firstUse.CompareAndSwap(0, int64(a.meter.Clock.Now())) {
+		a.MarkChanged()
+		a.meter.scheduleCheckpoint(0)
+	}
+}
+
+// MarkChanged makes a checkpoint measure the tenant's sizes, within maxSizeDelay.
+func (a *Account) MarkChanged() {
+	if a.firstChange.Load() == 0 && a.firstChange.CompareAndSwap(0, int64(a.meter.Clock.Now())) {
 		a.meter.enqueueAccount(a)
+		a.meter.scheduleCheckpoint(maxSizeDelay)
 	}
 }
 
 // takeEntry resets the counts. It returns false if there is nothing to report.
 func (a *Account) takeEntry(ctx context.Context, notBefore, notAfter chain.Time) (_ entry, hasNews bool) {
-	time := min(max(chain.Time(a.firstUse.Swap(0)), notBefore), notAfter)
+	firstChange := a.firstChange.Swap(0) // A use that follows the next line then finds the account outside the queue.
+	time := min(max(chain.Time(cmp.Or(a.firstUse.Swap(0), firstChange)), notBefore), notAfter)
 	m := a.subject.GetManifest()
 	if m == nil {
 		return entry{}, false

@@ -42,8 +42,10 @@ type Meter struct {
 
 	mutex   sync.Mutex
 	changed []*Account
+	// dueTime, if not zero, is the time on the monotonic clock from which Run writes a checkpoint.
+	dueTime time.Time
 
-	// checkpointLock guards the following fields.
+	// checkpointLock guards the following fields. A write of lastCheckpoint also holds mutex.
 	checkpointLock contextutil.Mutex
 	process        string
 	// lastCheckpoint keeps a clock that steps back from adding to an hour that has its summary.
@@ -63,10 +65,30 @@ func (m *Meter) enqueueAccount(account *Account) {
 	m.changed = append(m.changed, account)
 }
 
+func (m *Meter) scheduleCheckpoint(delay time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if dueTime := time.Now().Add(delay); m.dueTime.IsZero() || dueTime.Before(m.dueTime) {
+		m.dueTime = dueTime
+	}
+}
+
+// isCheckpointDue is also true in each new hour, which may end a summary or a sizeInterval.
+func (m *Meter) isCheckpointDue() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	isNewHour := truncateTime(m.Clock.Now(), summaryInterval) > m.lastCheckpoint
+	return isNewHour || !m.dueTime.IsZero() && !time.Now().Before(m.dueTime)
+}
+
 // Run writes checkpoints until ctx ends. A node whose tenants are idle writes one a day.
 func (m *Meter) Run(ctx context.Context) {
 	for range task.Repeat(ctx, "usage checkpoint", CheckpointInterval) {
+		if !m.isCheckpointDue() {
+			continue
+		}
 		if err := m.WriteCheckpoint(ctx); err != nil && ctx.Err() == nil {
+			m.scheduleCheckpoint(0)
 			slog.Warn("a checkpoint of usage is not durable; the summary of its hour will have its counts", "error", err)
 		}
 	}
@@ -124,7 +146,7 @@ func (m *Meter) takeEntries(ctx context.Context) (entries []entry) {
 	}
 	m.mutex.Lock()
 	accounts, notBefore := m.changed, m.lastCheckpoint
-	m.changed, m.lastCheckpoint = nil, max(notBefore, m.Clock.Now())
+	m.changed, m.dueTime, m.lastCheckpoint = nil, time.Time{}, max(notBefore, m.Clock.Now())
 	m.mutex.Unlock()
 	measureCtx, cancel := context.WithTimeout(ctx, measureTimeout)
 	defer cancel()

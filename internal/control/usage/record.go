@@ -17,6 +17,8 @@ const (
 	// CheckpointInterval bounds the activity that a crash omits.
 	CheckpointInterval = 30 * time.Second
 	summaryInterval    = time.Hour
+	// maxSizeDelay is how long a change of sizes waits for a checkpoint that has counts, so that a failover causes none.
+	maxSizeDelay = 5 * time.Minute
 	// sizeInterval is the time after which the sizes of an idle tenant are reported again.
 	sizeInterval = 24 * time.Hour
 	// maxEntriesPerRecord keeps a record below audit.MaxRecordBytes, with the longest names and numbers.
