@@ -94,14 +94,15 @@ type Log struct {
 	Options
 	copyMethod  peer.Method[copyRequest, struct{}]
 	flushMethod peer.Method[struct{}, struct{}]
+	mergeMethod peer.Method[struct{}, struct{}]
 	spool       *spool
 	tasks       *task.Group
 	idPrefix    string
 	recordCount atomic.Uint64
 	hasRecords  contextutil.Signal
 	uploadMutex contextutil.Mutex
-	// hasUploaded is cleared by each round of maintainStore.
-	hasUploaded atomic.Bool
+	// uploadCount counts the uploads, and the reports of other nodes, that no merge has followed.
+	uploadCount atomic.Int64
 	// stalledSince is the start of the first upload since the last that succeeded, or nil.
 	stalledSince atomic.Pointer[time.Time]
 }
@@ -112,6 +113,7 @@ func Start(options Options) *Log {
 	name := strings.TrimSuffix(options.Kind.FormatKey(), "/")
 	l := &Log{
 		copyMethod:  peer.Method[copyRequest, struct{}]("copy-" + name + "-record"),
+		mergeMethod: peer.Method[struct{}, struct{}]("merge-" + name + "-records"),
 		flushMethod: peer.Method[struct{}, struct{}]("flush-" + name + "-records"),
 		Options:     options, spool: newSpool(options.FS, filepath.Join(options.Config.DataDir, name+"-spool")), tasks: task.NewGroup(context.Background()),
 		idPrefix: rand.Text()[:12], hasRecords: contextutil.NewSignal(),
@@ -125,6 +127,10 @@ func Start(options Options) *Log {
 func (l *Log) HandlePeers(server *peer.Server) {
 	l.copyMethod.Handle(server, func(_ context.Context, request copyRequest) (struct{}, error) {
 		return struct{}{}, l.spoolRecord(request.Record, request.Priority)
+	})
+	l.mergeMethod.Handle(server, func(context.Context, struct{}) (struct{}, error) {
+		l.uploadCount.Add(1)
+		return struct{}{}, nil
 	})
 	l.flushMethod.Handle(server, func(ctx context.Context, _ struct{}) (struct{}, error) { return struct{}{}, l.Flush(ctx) })
 }

@@ -23,7 +23,9 @@ const (
 	// flushTimeout bounds the uploads before a query, and that of a stop.
 	flushTimeout  = 5 * time.Second
 	mergeInterval = time.Minute
-	// idleMergeInterval, divided by the number of nodes, replaces mergeInterval while the merging node uploads nothing itself.
+	// reportedUploadCount is the number of uploads after which a node tells the merging node.
+	reportedUploadCount = 16
+	// idleMergeInterval, divided by the number of nodes, replaces mergeInterval while no upload is known.
 	idleMergeInterval = 24 * time.Hour
 	expiryInterval    = 24 * time.Hour
 )
@@ -49,7 +51,7 @@ func (l *Log) Flush(ctx context.Context) error {
 		}
 		if err == nil {
 			l.stalledSince.Store(nil)
-			l.hasUploaded.Store(true)
+			l.uploadCount.Add(1)
 			err = l.spool.clear(sealed)
 		}
 		if err != nil || isLast {
@@ -81,8 +83,12 @@ func (l *Log) maintainStore(ctx context.Context) {
 	precedes := func(node string) bool { return node < l.Config.NodeID && !l.Membership.IsKnownAbsent(node) }
 	for range task.Repeat(ctx, "audit merge", min(mergeInterval, retention)) {
 		nodes := l.Membership.ListActiveNodes()
-		isDue := l.hasUploaded.Swap(false) || time.Since(mergeTime) >= min(idleMergeInterval/time.Duration(max(1, len(nodes))), retention/2)
-		if !isDue || !l.Node.MayStoreRecords() || slices.ContainsFunc(nodes, precedes) {
+		if predecessors := slices.DeleteFunc(slices.Clone(nodes), func(node string) bool { return !precedes(node) }); len(predecessors) > 0 {
+			l.reportUploads(ctx, slices.Min(predecessors))
+			continue
+		}
+		isDue := l.uploadCount.Swap(0) > 0 || time.Since(mergeTime) >= min(idleMergeInterval/time.Duration(max(1, len(nodes))), retention/2)
+		if !isDue || !l.Node.MayStoreRecords() {
 			continue
 		}
 		store, err := l.openStore(ctx)
@@ -96,6 +102,18 @@ func (l *Log) maintainStore(ctx context.Context) {
 			mergeTime = time.Time{}
 			slog.Warn("merging or expiring audit records failed and will be repeated", "error", err)
 		}
+	}
+}
+
+// reportUploads asks mergingNode for a merge once this node has uploaded many batches.
+func (l *Log) reportUploads(ctx context.Context, mergingNode string) {
+	if l.uploadCount.Load() < reportedUploadCount {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, flushTimeout)
+	defer cancel()
+	if _, err := cluster.Call(ctx, l.Membership, mergingNode, l.mergeMethod, struct{}{}); err == nil {
+		l.uploadCount.Store(0)
 	}
 }
 
