@@ -66,6 +66,9 @@ func TestFilesComeAndGo(t *testing.T) {
 	require.Equal(t, []string{"0|0|0"}, deleted.writer.Run("PRAGMA wal_checkpoint(TRUNCATE)"))
 	_, err = deleted.getStatus()
 	require.Error(t, err)
+	removed.commit(increment)
+	removed.waitForBackup()
+	require.NotRegexp(t, `to follow the file anew(?s:.*)backed up again" tenant=shop\.1 `, agent.readLog())
 }
 
 func TestBadFilesAreExplainedAndDoNotHarmTheApplication(t *testing.T) {

@@ -49,6 +49,8 @@ type follower struct {
 	// endsOnRefusal makes run return an error that needs an operator, instead of logging it and trying again.
 	endsOnRefusal bool
 	hasRegistered bool
+	// hasSessionEnded is set from the end of a session until the cluster accepts the file again.
+	hasSessionEnded bool
 
 	spool  *spool.Spool
 	hashes pageHashes
@@ -209,10 +211,15 @@ func (f *follower) followFile(ctx context.Context) (err error) {
 		if !isUsable {
 			err = f.downloadHashes(ctx, errors.Is(err, errDiverged))
 		}
+		if err == nil && f.hasSessionEnded {
+			err = (&uploader{follower: f}).register(ctx)
+		}
 		if err == nil {
+			f.hasSessionEnded = false
 			f.setProblem(&f.startProblem, nil)
 			err = f.runSession(ctx)
 		}
+		f.hasSessionEnded = f.hasSessionEnded || isSessionEnded(err)
 		if !errors.Is(err, errDiverged) {
 			return f.explainSessionEnd(err)
 		}
