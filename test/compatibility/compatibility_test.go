@@ -101,11 +101,16 @@ func replaceNodeURL(t *testing.T, store objectstore.Store, node *devcluster.Proc
 	require.NoError(t, err)
 }
 
-func requireExactRestores(t *testing.T, store objectstore.Store, name string, tenant expectedTenant, lastTxid chain.Txid) {
+func openReader(t *testing.T, store objectstore.Store, name string) *restore.Reader {
 	id, err := catalog.ResolveName(t.Context(), store, name)
 	require.NoError(t, err)
 	reader, err := restore.Open(t.Context(), store, id)
 	require.NoError(t, err)
+	return reader
+}
+
+func requireExactRestores(t *testing.T, store objectstore.Store, name string, tenant expectedTenant, lastTxid chain.Txid) {
+	reader := openReader(t, store, name)
 	head, _, err := reader.Head(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, lastTxid, head.Txid, name)
@@ -147,6 +152,8 @@ func TestStoredBackupRestoresEveryPublishedState(t *testing.T) {
 		}
 		for name, expected := range fixture.tenants {
 			requireExactRestores(t, store, name, *expected, expected.PublishedTxid)
+			requireSourceTimes(t, store, name, expected)
+			requireStoredMarks(t, store, name, expected)
 			if expected.UncertainTime != 0 {
 				requireUncertainTime(t, store, name, expected.UncertainTime)
 			}
@@ -155,11 +162,7 @@ func TestStoredBackupRestoresEveryPublishedState(t *testing.T) {
 }
 
 func requireUncertainTime(t *testing.T, store objectstore.Store, name string, timestamp chain.Time) {
-	id, err := catalog.ResolveName(t.Context(), store, name)
-	require.NoError(t, err)
-	reader, err := restore.Open(t.Context(), store, id)
-	require.NoError(t, err)
-	_, err = reader.Resolve(t.Context(), chain.AtTime(timestamp))
+	_, err := openReader(t, store, name).Resolve(t.Context(), chain.AtTime(timestamp))
 	require.Equal(t, failure.TimestampUncertain, failure.CodeOf(err), "%s: %v", name, err)
 }
 
@@ -208,14 +211,22 @@ func (f storedFixture) requireContinuedHistory(cluster testCluster, store object
 			states = append(states, cluster.exportState(name))
 			require.Equal(t, expected.getLastState().SHA256, states[len(states)-1].SHA256)
 		}
-		result, err := cluster.admin.ExecuteSQL(ctx, name, "CREATE TABLE after_upgrade(value)")
-		require.NoError(t, err)
+		cluster.requireMarksAndRestores(name, expected)
+		cluster.requireSourceStatus(name, expected)
+		lastTxid := expected.getLastState().Txid
+		if !expected.Following {
+			result, err := cluster.admin.ExecuteSQL(ctx, name, "CREATE TABLE after_upgrade(value)")
+			require.NoError(t, err)
+			lastTxid = result.Txid
+		}
 		cluster.requireSuccess(cluster.admin.SyncTenant(ctx, name))
 		cluster.requireSuccess(cluster.admin.CompactTenant(ctx, name))
 		report, err := cluster.admin.VerifyTenant(ctx, name)
 		require.NoError(t, err)
 		require.True(t, report.OK, "%s: %+v", name, report)
 		continued := expectedTenant{States: append(states, cluster.exportState(name)), UnshippedTxids: expected.UnshippedTxids}
-		requireExactRestores(t, store, name, continued, result.Txid)
+		requireExactRestores(t, store, name, continued, lastTxid)
+		requireSourceTimes(t, store, name, expected)
+		requireStoredMarks(t, store, name, expected)
 	}
 }

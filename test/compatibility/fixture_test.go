@@ -38,6 +38,13 @@ type expectedTenant struct {
 	UnshippedTxids []chain.Txid `json:"unshipped_txids,omitempty"`
 	// UncertainTime, if set, is a timestamp for which a time record has two candidates.
 	UncertainTime chain.Time `json:"uncertain_time,omitempty"`
+	// Following marks a tenant that an agent feeds. UncapturedTime is in a period that the agent has missed,
+	// and WatermarkTime follows the last commit.
+	Following      bool              `json:"following,omitempty"`
+	UncapturedTime chain.Time        `json:"uncaptured_time,omitempty"`
+	WatermarkTime  chain.Time        `json:"watermark_time,omitempty"`
+	Marks          []adminapi.Mark   `json:"marks,omitempty"`
+	Restores       []expectedRestore `json:"restores,omitempty"`
 }
 
 // expectedState describes an export of the live database, which no backup format has touched.

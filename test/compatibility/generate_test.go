@@ -37,6 +37,7 @@ var requiredFeatures = []string{
 	"revoked token", "shared fork", "pin", "manifest_witness", "time_record", "uncertain times",
 	"cluster_record", "cluster_anchor", "pack with times", "index with times", "pack with announcements",
 	"dormant tenant", "dormant_entry", "commit summaries",
+	"uncaptured period", "cut-over tenant", "watermark_record", "mark", "restore record",
 }
 
 type generator struct {
@@ -57,6 +58,8 @@ func TestGenerateFixture(t *testing.T) {
 	// The restart puts the unshipped log in seals. Later commits stay in packs.
 	g.testCluster = startCluster(t, g.Directory, "24h")
 	g.writeUncompactedHistory()
+	g.writeFollowedTenants()
+	g.writeMarks()
 	g.writeTimeRecords()
 	g.killWithUnshippedLog()
 	g.saveFixture(filepath.Join("testdata", *generatedName))
@@ -83,7 +86,7 @@ func (g *generator) createTenant(name, owner string, options adminapi.CreateRequ
 
 func (g *generator) insertRows(name string, rowCount int) {
 	for range rowCount {
-		g.commitSQL(name, "INSERT INTO items(payload) VALUES (hex(randomblob(8)))")
+		g.commitSQL(name, insertSQL)
 	}
 }
 
@@ -139,8 +142,7 @@ func (g *generator) writeUncompactedHistory() {
 	g.requireSuccess(g.admin.ForkTenant(ctx, "archived", "forked", chain.AtTxid(4)))
 	g.recordState("forked")
 	g.insertRows("forked", 2)
-	g.requireSuccess(g.admin.RestoreTenant(ctx, "forked", chain.AtTxid(g.tenants["forked"].States[1].Txid)))
-	g.recordState("forked")
+	g.restoreInPlace("forked", g.tenants["forked"].States[1].Txid)
 
 	g.requireSuccess(g.admin.ForkTenantWithExpiry(ctx, "levels", "shared", chain.AtTxid(5), "168h"))
 	g.recordState("shared")
@@ -151,8 +153,7 @@ func (g *generator) writeUncompactedHistory() {
 	g.createTenant("switched", "node-2", adminapi.CreateRequest{})
 	g.commitSQL("switched", "INSERT INTO items(payload) VALUES (hex(zeroblob(150000)))")
 	g.commitSQL("switched", "UPDATE items SET payload = replace(payload, '0', '1')")
-	g.requireSuccess(g.admin.RestoreTenant(ctx, "switched", chain.AtTxid(2)))
-	g.recordState("switched")
+	g.restoreInPlace("switched", 2)
 	g.insertRows("switched", 2)
 
 	// A transaction of this size is uploaded as a level-0 segment instead of in a pack.
@@ -189,7 +190,7 @@ func (g *generator) recordUncertainCommit(name string) {
 func (g *generator) killWithUnshippedLog() {
 	var liveNames []string
 	for name, tenant := range g.tenants {
-		if tenant.PublishedTxid = tenant.getLastState().Txid; !tenant.Deleted {
+		if tenant.PublishedTxid = tenant.getLastState().Txid; !tenant.Deleted && !tenant.Following {
 			g.requireSuccess(g.admin.SyncTenant(g.t.Context(), name))
 			liveNames = append(liveNames, name)
 		}
@@ -226,7 +227,11 @@ func listFeatures(report inspect.Report) []string {
 		addIf(content.IsDeleted(), "deleted tenant")
 		addIf(content.IsDormant(), "dormant tenant")
 		addIf(content.IsShared(), "shared fork")
-		addIf(len(content.Pins) > 0, "pin")
+		addIf(len(content.ListForkPins()) > 0, "pin")
+		addIf(len(content.Pins) > len(content.ListForkPins()), "mark")
+		addIf(len(content.Restores) > 0, "restore record")
+		addIf(content.IsFollowing() && len(content.Source.Periods) > 0, "uncaptured period")
+		addIf(content.Source != nil && content.Source.IsCutOver, "cut-over tenant")
 		addIf(len(content.UncertainTimes) > 0, "uncertain times")
 		addIf(len(content.Tokens.Revoked) > 0, "revoked token")
 		for _, generation := range content.Generations {

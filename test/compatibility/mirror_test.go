@@ -61,6 +61,8 @@ func TestStoredMirrorAndItsRecoveryRestoreEveryPublishedTxid(t *testing.T) {
 			_, err := recovery.Recover(t.Context(), store, "s3://recovered-again")
 			require.NoError(t, err)
 			for name, expected := range fixture.tenants {
+				requireSourceTimes(t, store, name, expected)
+				requireStoredMarks(t, store, name, expected)
 				id, err := catalog.ResolveName(t.Context(), store, name)
 				require.NoError(t, err)
 				reader, err := restore.Open(t.Context(), store, id)

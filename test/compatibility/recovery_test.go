@@ -43,6 +43,8 @@ func TestCopyOfAKilledClustersBucketRecoversEveryPublishedState(t *testing.T) {
 				_, err := cluster.admin.GetStatus(t.Context(), tenant.Name)
 				return err == nil
 			}, 3*time.Minute, 50*time.Millisecond)
+			cluster.requireSourceStatus(tenant.Name, expected)
+			cluster.requireMarksAndRestores(tenant.Name, expected)
 			published := expected.States[:tenant.LastTxid-expected.States[0].Txid+1]
 			require.Equal(t, published[len(published)-1].SHA256, cluster.exportState(tenant.Name).SHA256, tenant.Name)
 			for _, state := range published {
