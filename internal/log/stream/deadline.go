@@ -46,7 +46,12 @@ func (p *publisher) uploadWithDeadline(ctx context.Context, next *pendingPack) e
 		return nil
 	}
 	firstEncoded, firstTimes := next.encoded, next.directory.Times
-	p.options.TimeRecorder.ReadStoreClock(ctx, p.writer.id.KeyPrefix()+clockKeyName, deadline.cutTime)
+	recorder, clockKey := p.options.TimeRecorder, p.writer.id.KeyPrefix()+clockKeyName
+	recorder.ReadStoreClock(ctx, clockKey, deadline.cutTime)
+	if !recorder.IsCheckedSince(deadline.cutTime) {
+		// After a partition, the first answers are to requests that have waited in it.
+		recorder.ReadStoreClock(ctx, clockKey, time.Now())
+	}
 	checkedTime, err := p.addCheckedTimes(ctx, next, deadline.cutTime, deadline.previous.checkedTime)
 	if err != nil {
 		return err
