@@ -8,4 +8,6 @@
 
 **Fix:** Before a seal without a quorum, the recovery probes each silent node, and refuses if one answers or is itself. A longer timeout would only move the limit. Recoveries with a quorum make no further call.
 
-**Test:** `TestLossIsRefusedWhileARunningNodeHasNotReportedItsCopy`.
+The first fix took every failed probe for a stopped node. A review (t231) found that a running node with an untrusted certificate, another `cluster_secret` or an outdated release still lost its copy. The check is now that of `node remove`, for which any answer counts.
+
+**Tests:** `TestLossIsRefusedWhileARunningNodeHasNotReportedItsCopy`, `internal/control/cluster/removal_refusal_test.go`.

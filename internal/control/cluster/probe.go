@@ -121,10 +121,13 @@ func (m *Membership) Probe(ctx context.Context, node string, maxAge time.Duratio
 	return m.SendProbe(ctx, node, ProbeTimeout)
 }
 
-// IsRunning reports whether node answers a probe now.
+// IsRunning reports whether node answers now, even if only with an error. It is true if ctx or a store outage prevents the check.
 func (m *Membership) IsRunning(ctx context.Context, node string) bool {
-	_, err := m.SendProbe(ctx, node, ProbeTimeout)
-	return err == nil
+	record, err := m.GetContactRecord(ctx, node)
+	if err != nil {
+		return ctx.Err() != nil || failure.CodeOf(err) == failure.Unavailable
+	}
+	return m.checkUnreachable(ctx, record) != nil
 }
 
 // SendProbe is Probe without a cached result.

@@ -52,6 +52,7 @@ func TestRemovalRefusesANodeThatAnswersWithAnError(t *testing.T) {
 			client := peer.NewClient(t.Context(), peer.NewLocation(store), options)
 			membership := NewMembership(store, client, Record{Address: peer.Address{Node: "caller"}})
 
+			require.Equal(t, example.expectedRefusal != "", membership.IsRunning(t.Context(), "subject"))
 			err = membership.RemoveNode(t.Context(), "subject")
 			require.Equal(t, example.expectedRefusal == "", membership.IsRemoved(t.Context(), "subject"), err)
 			if example.expectedRefusal != "" {
@@ -68,6 +69,7 @@ func TestRemovalRefusesARunningNodeOfAnEarlierRelease(t *testing.T) {
 	checkUpgrade(t, upgraded)
 	outdated := fleet.addNode(t, "")
 	registerMaxFormat(t, outdated, formatgate.MinPeerFormat)
+	require.True(t, upgraded.IsRunning(t.Context(), outdated.nodeID))
 	err := upgraded.RemoveNode(t.Context(), outdated.nodeID)
 	require.Equal(t, failure.Conflict, failure.CodeOf(err), err)
 }

@@ -212,7 +212,7 @@ func (s *Service) checkSilentNodesStopped(ctx context.Context, report Report) er
 	for _, node := range report.ListNodes(protocol.ConditionUnreachable) {
 		if node == s.options.NodeID || s.options.IsRunning != nil && s.options.IsRunning(ctx, node) {
 			return failure.Errorf(failure.Conflict, "node %s is running, but has not reported its copy of the log of node %s in time; "+
-				"repeat the call, or stop that node if its disk has failed", node, report.Stream.Node)
+				"check its certificate and cluster_secret and repeat the call, or stop that node if its disk has failed", node, report.Stream.Node)
 		}
 	}
 	return nil
