@@ -5,9 +5,11 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
+	"net/url"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -48,11 +50,30 @@ func (c *certificates) load() error {
 	if err := errors.Join(serverErr, peerErr); err != nil {
 		return err
 	}
+	// A node may start with such a certificate, for example behind a proxy that terminates TLS.
+	if previous := c.current.Load(); previous != nil && serverTLS != nil {
+		if err := c.checkLeaf(serverTLS); err != nil && c.checkLeaf(previous.server) == nil {
+			return fmt.Errorf("tls_cert_file: %w", err)
+		}
+	}
 	next := &loadedCertificates{serverTLS, peerTLS, client.NewTransportWithDialer(peerTLS, c.dial)}
 	if previous := c.current.Swap(next); previous != nil {
 		previous.peerTransport.CloseIdleConnections()
 	}
 	return nil
+}
+
+// checkLeaf fails if the certificate of server has expired, or does not cover the host of advertise_url.
+func (c *certificates) checkLeaf(server *tls.Config) error {
+	leaf := server.Certificates[0].Leaf
+	if time.Now().After(leaf.NotAfter) {
+		return fmt.Errorf("the certificate expired at %s", leaf.NotAfter.Format(time.RFC3339))
+	}
+	advertised, err := url.Parse(c.settings.AdvertiseURL)
+	if err != nil {
+		return err
+	}
+	return leaf.VerifyHostname(advertised.Hostname())
 }
 
 // watchFiles loads changed files until ctx ends. It compares contents, since a mounted secret changes through a symbolic link.
