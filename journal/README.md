@@ -120,6 +120,7 @@ Reviews and runs: [Review of the store, clock and start-up code](review-store.md
 - [Verify on a saturated machine](verify-queueing.md)
 - [Capturing the WAL of stock SQLite](wal-capture.md)
 - [Followed tenants: time, the initial copy and the cutover](followed-tenants.md)
+- [The agent beside Litestream](agent-benchmark.md)
 - [What other tools' failures mean for this design](other-tools-failures.md)
 
 Reviews and runs: [Review of compaction, retention, collection and repair](review-backup.md); [Review of lazy, shared and expiring forks](review-forks.md); [Unlisted losses and late releases of shared forks](triage-shared-forks.md); [Review of layers, the page reader and past SQL](review-pages.md); [A repair removed a txid from `lost` before it restored](listed-loss-during-repair.md); [A repair without a source hid a lost txid](loss-listing-triage.md); [Verify during a manifest swap](verify-during-commit.md); [Damage during other faults](overlapping-damage.md).

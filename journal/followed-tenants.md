@@ -45,11 +45,12 @@ Everything whose time grows with the database runs before the fence: hashing the
 | 400 MB | 0.40, 0.28 and 0.27 s |
 | 4 GB | 0.34, 1.002, 0.34, 0.45 and 0.22 s |
 
-The run of 1.002 s was at a load of 145. At 4 GB the copy took 35 to 48 s and the checks 11 s. 10 GB was not measured, for lack of disk space.
+The run of 1.002 s was at a load of 145. At 4 GB the copy took 35 to 48 s and the checks 11 s. On an idle machine, one run at 10 GB paused for 0.42 s.
 
 ## What failed
 
 - The mirror could hold commits that were newer than its first copy of the manifest, and then resolved a time in a period that was not captured. It now copies a new period before any later commit.
 - A copy that another tool made has no such order. `cluster recover` marks the times after its compacted position as uncertain.
 - A later watermark replaced the one from before a gap in the txids. The manifest now keeps it in `gap_watermarks`.
-- With both copies of the source's manifest damaged, the mirror copied commits without the period before them. Holding the stream would delay every other tenant on it, so the mirror sets `missed_announcement` instead. A first copy that has read an older manifest and has yet to write its fence is not covered.
+- With both copies of the source's manifest damaged, the mirror copied commits without the period before them. Holding the stream would delay every other tenant on it, so the mirror sets `missed_announcement` instead.
+- Four more cases reproduced: a first copy that stalled before its fence, a manifest that was absent instead of damaged, a round that skipped the announcement, and a target that could not read its own manifest. Two rules cover them. A followed tenant's state comes only from a source manifest that was read after the target's existed. An index gets commits only after the target's manifest, if any, has each possible announcement or was swapped; otherwise the stream waits.
