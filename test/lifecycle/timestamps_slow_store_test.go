@@ -9,6 +9,7 @@ import (
 	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 )
@@ -146,5 +147,23 @@ func TestTimestampThatWaitsThroughAShortOutageResolves(t *testing.T) {
 			require.NoError(l.t, err)
 			require.Equal(l.t, expectedTxid, receipt.Txid)
 		}
+	})
+}
+
+func TestIdleStreamThatNoAnswerChecksReturnsToOrdinaryHeartbeats(t *testing.T) {
+	runTimeline(t, 1, func(l *timeline) {
+		l.delayStoreRequests(1500 * time.Millisecond)
+		time.Sleep(time.Minute)
+		l.commitWithoutSync()
+		time.Sleep(time.Minute)
+		readMark := func() uint64 {
+			index, err := stream.ReadPublishedIndex(l.ctx, l.CloneStore(), l.readManifest().Owner.Stream)
+			require.NoError(l.t, err)
+			require.True(l.t, index.Times.StatesUncheckedLag())
+			return index.Mark
+		}
+		firstMark := readMark()
+		time.Sleep(time.Minute)
+		require.LessOrEqual(l.t, readMark()-firstMark, uint64(13))
 	})
 }

@@ -63,6 +63,8 @@ type cutter struct {
 	pendingClosures []timeClosure
 	// lastCutTime is that of the last scan for entries, and lastPackTime that of the last pack of any kind.
 	lastCutTime, lastPackTime time.Time
+	// heartbeatCount counts the heartbeats since lastCutTime.
+	heartbeatCount int
 	// hasBacklog is set if the last scan ended because its pack was full.
 	hasBacklog       bool
 	needsClosingPack bool
@@ -124,11 +126,15 @@ func (c *cutter) getHeartbeatTime(input cutterInput) time.Time {
 	if !input.needsHeartbeats || c.sequence != input.mark {
 		return time.Time{}
 	}
-	if input.statesUncheckedLag {
-		// Heartbeats that are whole seconds apart could meet the same phase of the store's second for ever.
-		return c.lastPackTime.Add(min(clockRetryInterval, c.heartbeatInterval))
+	retryInterval := min(clockRetryInterval, c.heartbeatInterval)
+	switch {
+	case !input.statesUncheckedLag:
+		return c.lastPackTime.Add(c.heartbeatInterval)
+	case c.heartbeatCount < maxClockRetryCount:
+		return c.lastPackTime.Add(retryInterval)
 	}
-	return c.lastPackTime.Add(c.heartbeatInterval)
+	// Heartbeats that are whole seconds apart could meet the same phase of the store's second for ever.
+	return c.lastPackTime.Add(max(retryInterval, c.heartbeatInterval-retryInterval))
 }
 
 func (c *cutter) cutPack(ctx context.Context) error {
@@ -152,7 +158,7 @@ func (c *cutter) cutPack(ctx context.Context) error {
 	// A pack of an idle log does not count as a cut, so the next commit ships at once.
 	hasProgress := len(directory.Events) > 0 || directory.ScannedOffset > startOffset
 	if isIdle = isIdle && !hasProgress; !isIdle {
-		c.lastCutTime = startTime
+		c.lastCutTime, c.heartbeatCount = startTime, 0
 	}
 	isClosing := isIdle && c.needsClosingPack
 	c.needsClosingPack = hasProgress || c.needsClosingPack && !isClosing
@@ -162,6 +168,7 @@ func (c *cutter) cutPack(ctx context.Context) error {
 	case isClosing:
 		c.submitPack(ctx, packClosing, next, body)
 	case !heartbeatTime.IsZero() && !heartbeatTime.After(time.Now()):
+		c.heartbeatCount++
 		c.submitPack(ctx, packHeartbeat, next, body)
 	}
 	return nil

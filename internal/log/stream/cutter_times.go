@@ -21,6 +21,9 @@ const clockKeyName = "clock"
 // clockRetryInterval separates the readings of the store's clock while its answers leave commits unchecked.
 const clockRetryInterval = 100 * time.Millisecond
 
+// maxClockRetryCount bounds the heartbeats at that interval which follow a stream's last commit.
+const maxClockRetryCount = 24
+
 // clockCheck is how far readings of the store's clock have followed the log.
 type clockCheck struct {
 	// offset is the end of the log at startTime, when the last reading began.
