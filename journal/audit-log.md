@@ -59,3 +59,15 @@ Whole statements would put a customer's values in a log that outlasts a purge an
 
 - Copies first waited for the format gate, which a restarted node opens up to 2 s after it serves. They are now always attempted.
 - A last upload of 5 s, after the seal's 15 s, made a stop in a store outage miss its 20 s. It now ends 5 s after the first upload that has not succeeded.
+
+## Cost with the other additions
+
+`a9c15211` has this log, commit summaries, limits and usage. It ran alternately with 0.4 on 32 cores, with the scenarios side by side, so no single addition's cost is known from it. The host took 31% of the CPU time in its first run.
+
+| | `a9c15211` | 0.4 |
+|-|-|-|
+| `fork --tenants 60`: p50, s | 0.337, 0.336, 0.336 | 1.06, 1.06, 1.07 |
+| `churn --clients 6 --duration 20s`: creation p50, s | 0.320, 0.298, 0.298 | 0.760, 0.780, 0.797 |
+| `one-server --size-scale 0.1 --duration 20s`: lag, s | 0.574, 0.398, 0.496 | 0.515, 0.545, 0.640 |
+| Backup CPU, µs a transaction | 311, 271, 271 | 516, 511, 462 |
+| Busy commit p99, ms | 410, 10.4, 9.7 | 9.8, 10.8, 9.1 |

@@ -51,3 +51,13 @@ Change 2 is the clear gain. The gains of 3 and 4 are within the differences betw
 ## What stands in the way
 
 CPU time. Before the loss, the machines of the 144 nodes were 54% busy, and up to 86% while they claimed. The last tenants to be writable were those of saturated machines, where tenants of surviving nodes waited as long. Claims are not admitted against the commits of a node's own tenants.
+
+## On a quiet machine
+
+`bench zone-loss --nodes 48 --tenants 960 --active-percent 100 --rate-scale 0.2 --size-scale 0.05 --duration 40s` on 8 cores, in three alternating runs. Every sampled restore was exact.
+
+| | `9b63c30c` | `3dd18903` |
+|-|-|-|
+| Store reads for each lost tenant | 220, 270, 141 | 91, 77, 61 |
+| All owned, s | not within the run, 26.6, 14.3 | 15.1, 10.6, 7.9 |
+| Acknowledged, % | 66.7, 85.3, 93.9 | 94.0, 95.9, 96.7 |

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 	"bilberry.dev/bilberry/internal/testsupport/stocksqlite"
 )
 
@@ -59,4 +60,23 @@ func TestRepeatedCheckpointAfterRecoveryIsNoOverwrite(t *testing.T) {
 		stocksqlite.Open(t, stocksqlite.Shell, r.path, ".filectrl persist_wal 1\nSELECT * FROM counter").Close()
 		r.requireCommits()
 	}
+}
+
+func TestOverwriteDirectlyAfterACheckpointResyncs(t *testing.T) {
+	r, writer := newReplica(t, stocksqlite.Python, 4096)
+	writer.Run("INSERT INTO items (value) VALUES (randomblob(50000))", "PRAGMA wal_checkpoint")
+	r.read()
+	earlier, err := os.ReadFile(r.path)
+	require.NoError(t, err)
+	writer.Run(increment, "DELETE FROM items")
+	r.read()
+
+	writer.Run("PRAGMA wal_checkpoint")
+	require.NoError(t, os.WriteFile(r.path, earlier, 0o600))
+	r.read()
+	var violation error
+	if stocksqlite.HashImage(r.image) != stocksqlite.HashImage(earlier) {
+		violation = errors.New("the captured state differs from the overwritten file")
+	}
+	knownbug.ExpectFailure(t, "t213", "differs from the overwritten file", violation)
 }
