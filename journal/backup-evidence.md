@@ -52,3 +52,20 @@ So each merge output, bulk segment and fork snapshot is read once more. The rand
 ## Structure
 
 `backup.Tenant` had 129 methods, which shared its locks and atomics. Each responsibility is now a type in a subpackage with its dependencies as fields, and `Tenant` connects them and admits requests. The tests still drive the whole tenant, since the faults above were all between parts. Each new regression test in that package was checked by removing its fix with a build overlay: all 22 removals failed.
+
+## Rules in detail
+
+| Action | Evidence |
+|-|-|
+| Delete a pack | The segments that cover it have been read back and committed. |
+| Delete the inputs of a merge, an old archive or an orphaned segment | The segments or archives that hold the same txids have just been read. |
+| Delete expired generations | The oldest remaining snapshot, and what is held for forks, has been read before their references are removed. What replaces them is read again before their objects are deleted. |
+| Release a fork's pin | The fork's base snapshot has just been read, or the fork has expired or is lost. So has each held snapshot that loses its other path. |
+| Delete retired files | Each state that they hold has expired, or has just been restored from the store. For a shared fork, each page that they hold has just been read. An expired state that leads to a pinned txid needs a restore of that txid. A path through an unpinned ancestor is no evidence. |
+| Drop a former owner's log | Each record has expired and leads to no pinned txid in that log, or has just been read from a committed segment. |
+| Release the start of the owner's log | Verified segments, their snapshots and a checkpoint cover it, and no repair is under way. The segments are read again if the release had to wait. Records of a range that is listed as lost are written to a segment first. |
+| Drop the end of a log after a crash | The store confirms no later record as part of the chain. |
+| Remove a snapshot view | The database file or the store has its state; chunks from an earlier attempt are read again. Otherwise a copy of it is retired first. |
+| Overwrite the database in an in-place restore, or switch from it | The standby has checkpointed that state, or it has just been read from the store. A shared fork reads only the pages that it has changed or that the restore replaces. |
+| Discard a creation's objects | The `creating` file exists, the name does not refer to the tenant, and a tombstone keeps the creation from finishing. |
+| Mark a tenant deleted without a request | A fork's `expires_at` has passed. Or its manifest has a pending name and no later transaction, so it has no acknowledged data of its own, and its name or its source's point is gone. Or an earlier release created it empty or as a fork, it has no data of its own, and its name refers to another tenant. |

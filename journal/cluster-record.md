@@ -84,3 +84,9 @@ What remains has two executions in which the new node sees the same: a new bucke
 ## Lines
 
 The commit that switched the nodes over removed 1,236 lines and 1,451 of tests, and added 663 and 494. The record's package has about 300 lines, and the three commands about 730.
+
+## Rules in detail
+
+A bucket's cluster record names its cluster, state and URLs. A node checks it when it starts and every 10 s, and rewrites a lost one. It commits no change of a manifest or stream index to a copy of its bucket. Two nodes work together only if they are in one cluster, and one finds an object that the other has just written; `/healthz` lists those that fail this.
+
+An owner and its log replicas refuse a rolled-back bucket that lacks an acknowledged revocation, deletion or change of retention. They refuse one that lacks a commit from about 12 s after that commit.

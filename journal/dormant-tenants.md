@@ -44,3 +44,9 @@ In 60 seeds of the whole-node simulation, tenants became dormant 170 times and w
 - `cluster recover` gives every tenant an owner, so dormant ones are loaded for `dormant_after`.
 - A deleted source stays loaded while a deleted shared fork pins it.
 - Nothing was measured beyond tens of dormant tenants.
+
+## Rules in detail
+
+A deleted tenant becomes dormant by a move to no node. Its owner compacts the log, reads every object, writes a queue entry, detaches, and commits an ownership epoch without a stream. The files are then retired. A reader takes that manifest for a seal. Only a claim that asks for a dormant tenant ends the state, and a node that has joined its stream for one finishes it.
+
+An entry is a hint. Package `dormancy` compares its digest with a listing of the tenant's objects, and reads the manifest if they differ or a verification is due. It expires nothing itself. At a tenant's scrub time it writes a lost entry again. The nodes that have not failed over each take a contiguous range of the 4,096 shards, and repeat the previous audit period of a shard that is new to them.

@@ -37,3 +37,23 @@ The host took 22% of the CPU time of the server that never caught up. A third ru
 So both targets are missed in some runs. Detection takes 2.0 s, the seal 0.7 s, the last probe and the abandonment 0.7 s, and the claims 1.1 to 1.9 s, most of it to download small snapshots. Reading those on demand is the next step.
 
 `bench restart` with a busy tenant of 300 MB, on one idle machine of 8 cores, paused a tenant's writes for at most 2.04, 1.89 and 2.39 s; the medians were 1.6 to 2.0 s. The released commit gave 4.15 s on the busy shared machine. About 20 serial store requests remain.
+
+## Faulty nodes in detail
+
+| Fault | Its tenants move after | The node |
+|-|-|-|
+| The disk returns I/O errors | About 5 s | Is not ready until the disk works |
+| The disk completes no fsync | 20 s, or ten times `suspect_timeout` if that is longer | The same |
+| The log has waiting commits and no disk space, or gets no new file although the disk reports space, as without inodes | The same | Starts again without tenants |
+| A tenant cannot be loaded or opened because of a file error | 15 s. After about 3 s the node first rebuilds a database that it cannot open, unless the disk is full. | The same |
+| Two other nodes cannot connect to its `advertise_url` | About 35 s | The same |
+| It fails or crashes within 10 s of each start | Five such starts. A clean stop does not count. | Keeps trying |
+| It starts, but alone lacks the store | About 10 s | Waits for the store |
+| It starts, but never becomes ready | 30 to 50 s | Keeps trying |
+| It answers the other nodes, but cannot connect to any | About 35 s, or 11 s if it also lacks the store | Keeps trying |
+
+For the first six, the node gives up its tenants only while it reaches the store, and two other nodes are healthy (one with `log_replicas: 0`). Otherwise it keeps serving what it can. For the third to fifth it waits 30 s before it does so again, and that time doubles up to 5 minutes.
+
+A tenant whose database must be rebuilt and does not fit its node moves to another, whatever `rebalance` and a manual move say.
+
+New tenants, forks, claims and drains go to a node with a fault of its disk, network or store access only if they find no other. A failure to create a new tenant's files counts as such a fault for a minute. A creation, fork or drain that such a node refuses tries another. An import that has begun to send its file, and an asynchronous creation, fail with `unavailable` and may be repeated.

@@ -65,3 +65,18 @@ So this standby costs about 0.2 cores and 26 GETs a second. At $30 a core-month 
 - **Closed sparse files counted with their whole size.** After 500 expiring forks of a 60 GB tenant and a restart, a node had reserved 8.9 TB and refused forks. That voided two runs, whose queries took a median of 0.62 and 1.33 s and whose scans reached 55 and 61 MB/s. No test had restarted a node with many shared forks. Absent pages are now subtracted.
 - **A rewind of 200 commits takes 2.3 s at 60 GB** (five samples, at most 2.6 s), against 0.97 s at 1 GB. Each sample followed a restart, and all but the first an unfinished snapshot. The cause was not traced.
 - Time to full rate with and without a standby has not been compared on an idle machine.
+
+## Rules in detail
+
+A fork, a claim, a rebuild, a switch and the move of an idle tenant start with **sparse** files, and serve requests at once. An absent page is read from the store when a statement needs it. During a store outage, such a statement fails with `unavailable`. The move of a tenant in use downloads the database first, since its owner serves it meanwhile. Any move first waits for the snapshot of an in-place restore's undo point, of which the owner may have the only intact copy, unless the owner lacks the space to open the database.
+
+**Hydration** fetches the other pages in the background, and ends by checking the whole database's checksum. Status shows `hydrated` from then on. A node reserves the disk space at the start, hydrates a few databases at a time, owners before standbys and then the smallest first, and continues after a restart. No snapshot is taken until then, so retention keeps what the files depend on. A shared fork is never hydrated.
+
+| Event | Result |
+|-|-|
+| The tenant commits | Every 2 s the standby replays the published transactions from the store. It is never on the path of a commit. |
+| The tenant is idle | The standby closes its files, and makes no store request. |
+| An in-place restore | The standby keeps the undo point until its snapshot is uploaded. After a switch it retires its files, and starts again. |
+| The standby restarts | It continues with its files. |
+| The standby drains, is low on disk space, fails for 2 minutes, or hydrates no page for 10 | The owner selects another. Refused work that lacks more than twice the size of the node's standbys does not count as low space here. |
+| The tenant has been neither busy nor large for 10 minutes | The standby's copy is retired. |

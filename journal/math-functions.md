@@ -61,3 +61,7 @@ A writer rebuilds with this processor's functions inside its own transaction, so
 ## Extensions
 
 The binding's `uuid`, `hash` and `stats` give libsql-server's most used functions. Go memory is outside `sql_memory_limit`, so the binding's `median` and `percentile` were replaced by charged ones, and `mode`, `percentile_cont` and `percentile_disc` removed. Its `regexp` was left out: neither a compiled pattern nor the result of `regexp_replace` is bounded, and it would replace the `REGEXP` on which existing indexes and constraints depend. `uuid(1)` would show the node's hardware address. 160 lines were added.
+
+## Rules in detail
+
+A database whose tables or indexes used them in 0.4 keeps that release's functions until its next commit. One more commit then rebuilds those indexes. If that exceeds `query_timeout` or breaks a unique index, the node logs a warning; run `REINDEX` outside a transaction. The header's suggested cache size, 509, marks the result. Until then, and at past points, the first statement on such a table waits for a check of its indexes. If another kind of processor built them, reads do without them, and a write rebuilds them first. Rows keep their values, so one can then fail a `CHECK` for equality with such a function.

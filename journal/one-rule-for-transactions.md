@@ -40,3 +40,17 @@ Four real nodes, two of each release, ran random transactions for 45 s at `tenan
 - `BenchmarkPipeline` in µs, alternately, at a load of 36, with unchanged allocations: read 11.8, 10.1, 13.1 before and 11.7, 11.2, 10.7 after; write 43.4, 46.8, 42.4 before and 44.3, 46.3, 44.1 after.
 
 The change removed 826 lines of source and added 436; of tests, 587 and 450.
+
+## Rules in detail
+
+A transaction is **aborted** if a request in it is refused or may have been lost, or if an error rolls it back. Then:
+
+- Statements fail with `TRANSACTION_ABORTED`, and `get_autocommit` answers false.
+- `ROLLBACK` succeeds and ends that state. `COMMIT` ends it too, and fails. So does a request with only one of them that is refused in a result. On a stream that has timed out or was lost in a move, `ROLLBACK` fails too.
+- An end that depends on earlier steps of a batch, such as the `ROLLBACK` that the Go driver appends to a script, counts only if its request began the transaction.
+
+Over HTTP, a temporary refusal in a transaction has status 200, with the error in each result, for at most 4,096 requests, and a new baton.
+After an HTTP error or a lost response, send `ROLLBACK` or drop the baton (assumption A3).
+A request may have been lost if the node that answered the previous one has since stopped, become unreachable or evicted the connection,
+or if one with the same token failed before its baton was read. A transaction may use any connections and nodes;
+each change of node costs one call from the owner to the previous node.

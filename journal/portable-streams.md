@@ -24,3 +24,14 @@ A stream without settings now has no session between its requests. It used to de
 After a crash of the issuer, the first write of a stream on a tenant that has other commits gets `outcome_unknown`. That is the statement's result and not an HTTP error, because the JavaScript driver closes a stream after any HTTP error.
 
 A write that the fallback accepted is not known to its issuer. It could run twice if it were repeated after the issuer had returned and the tenant had changed owner again.
+
+## Rules in detail
+
+A request that is delivered twice does not write twice. If a former owner has crashed or is unreachable, a stream's
+first write may therefore fail with `outcome_unknown` (known issue s41). The stream stays usable.
+That can also happen once a node holds 65,536 unclosed streams, first to a tenant with over 1,024 of them, else to the oldest stream.
+
+A stream uses a connection while it runs a statement or a transaction. It keeps that connection, and its memory, while the
+temporary database has content. A stream that sets a pragma such as `cache_size` also has its own
+connection, which the node may close between statements to free memory; the setting stays. In both cases the next stream
+pays for a new connection, so avoid them on hot paths.

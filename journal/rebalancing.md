@@ -14,3 +14,18 @@ Disk speed comes from an fsync of a separate file. The log's own fsyncs stop onc
 An operator's move is recorded in the manifest as `placed_until`, so that it survives a restart of the new owner. A failover clears it.
 
 Load counts tenants and log bytes, not CPU time, so a tenant that only reads weighs 1.
+
+## Rules in detail
+
+| Reason | Starts | Ends |
+|-|-|-|
+| `slow_disk` | An fsync takes 50 ms, and four times as long as on the other node | When that ends. For 30 minutes the node then gets tenants only as a last resort. |
+| `disk_space` | Databases take 85% of the space that they may use | At 75% |
+| `load` | The node's load exceeds the other's by 30% and by 8. A tenant counts 1, plus 1 for each 64 KiB/s of log. | At 15%, or 4 |
+
+No move fills a target beyond 70%, and nothing moves while the store is unhealthy. These tenants stay:
+
+- One that `bilberry tenant move` placed in the last 24 hours, even on the node that it was on, or that was rebalanced in the last hour.
+- One that overloads its node: it logs 8 MiB/s, or has at least 32 running or waiting requests, and more than it commits in a second.
+- One that is unprotected or still hydrating.
+- For `load`, a node's only busy tenant. Its neighbours move instead.

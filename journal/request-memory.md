@@ -41,3 +41,23 @@ With one limit, all responses grew together and were refused together, just befo
 - Eviction alone raced with requests. With 9,000 busy connections against a capacity of 8,192, 14,229 commits got an unexpected EOF. A crowded node now sends `Connection: close`, and evicts nothing younger than 250 ms. One later run had 674 such commits, one of them of a quiet tenant, so the race is rarer but remains.
 - 512 simultaneous uploads of 8 MB by 16 tenants gave the neighbours a p99 of 2.7 s and one failed health check. The load generator was itself 0.8 s late, and the cause was not found.
 - With 40 busy tenants on one CPU slot the neighbours' p99 is far above 50 ms. The trace shows waits of up to 1.7 s for the slot, and at most 77 ms in the log.
+
+## Rules in detail
+
+A node divides the memory of its cgroup (the lower of `memory.max` and `memory.high`), or of the machine if that is less. `bilberry_resource_reserved` and `bilberry_resource_refusals_total` show the use.
+
+| Part | Use | At the limit |
+|-|-|-|
+| 3/8 | Request bodies, their decoded form, unread responses, forwarded requests, open streams, and the SQLite connections in use with their transactions | `rate_limited`; an import waits |
+| 1/8 | Idle SQLite connections with their page caches | Some are closed |
+| 1/8, at most 512 MiB | Committed pages that await a checkpoint | From three quarters, writers advance at their checkpoint's pace |
+| 1/8, at most 560 MiB | Restores | They queue |
+| 1/16, at most 1 GiB | The block cache: indexes and blocks that were read on demand | The least recently used are dropped |
+| The rest | Garbage, sockets, backup work and the kernel's page cache | |
+
+- A share is half of what the others leave free. Read-only tokens have their own, so they cannot take what their tenant's writes need, and so has the admin token. The last sixteenth is for requests of up to 1 MiB.
+- The Go runtime's memory limit is 3/4 of the memory, less SQLite's heaps. A lower `GOMEMLIMIT` takes precedence.
+- Inbound connections get half of `RLIMIT_NOFILE`, and at most one for each 256 KiB of memory. Above 3/4 of that, responses to a tenant with four idle connections carry `Connection: close`. At the limit the node closes the oldest idle connection of the tenant that has the most, once it has been idle for 250 ms; a request sent at that moment fails without an answer. Connections without an authenticated request count as one tenant. A connection is never closed while it runs an authenticated request; a tenant may run those on 3/8 of the connections, and further ones get `rate_limited`.
+- A SQLite connection takes four memory mappings. Those in use share 5/8 of `vm.max_map_count`, beyond which statements get `rate_limited`, and idle ones are closed beyond 1/4. The default allows about 10,000 in use, half of them for one tenant. A node reads the limit when it starts.
+- A request's header may have 32 KiB and must arrive within 10 s.
+- Open databases, forwarded requests and SQLite's temporary files draw on the other half. A node keeps at most one database open for each 16 descriptors of `RLIMIT_NOFILE`. A tenant and its owner-token forks get at most half of those that the others leave. Near the node's limit or at a tenant's, unused databases close after 0.2 s instead of `idle_timeout`. A request waits up to 10 s for that, then gets `unavailable`.

@@ -44,3 +44,37 @@ A refusal inside a transaction makes SQLite roll it back, while `backlog_full` i
 ## Cost
 
 `BenchmarkSmallCommitInMemory` in µs, alternately on the same loaded machine: 14.4, 16.7, 15.4, 16.1 and 12.8 before, and 15.4, 13.8, 15.3, 14.6 and 15.1 with a metered pool. The difference is below the noise. A store keeps 64 KiB or more reserved, so a commit that rewrites pages that are already dirty does not touch the pool.
+
+## Rules in detail
+
+During a store outage the node log grows. Utilization is the larger of the retained log over `max_log_bytes`, and a disk measure that is 75% at twice `min_free_disk_bytes` free and 100% at `min_free_disk_bytes`. A tenant is heavy if it holds at least the mean share of the log, and for the disk measure also 1/32 of `min_free_disk_bytes`.
+
+| Use | Size |
+|-|-|
+| Databases | Their size, plus a hash for each page |
+| Tenants that moved or failed over | Their databases and logs, until the node has read them back from the store |
+| Deleted tenants | Their databases, until they are dormant or space is low |
+| Own log | `max_log_bytes`, plus an eighth (at least 128 MiB) that is released but not yet removed |
+| Replica copies | The uncompacted logs of about two other nodes, up to `max_log_bytes` each. When space is short, only their unshipped part: a few seconds, or more in an outage. |
+| Snapshot, export or read transaction in progress | The pages that change meanwhile |
+| Permanent fork, import, restore or download | The database once more |
+| Restore or verification of a long history | Its changes, if they exceed 96 MiB |
+| Transaction, until its checkpoint | Up to four times the pages that it writes |
+| `VACUUM` | Up to five times the database |
+
+Work reserves disk space before it writes, from what is free above `min_free_disk_bytes`. That reserve is for log files and replica copies. A transaction reserves page by page, and a fork, claim or move before it downloads. A refusal is `backlog_full`, or `SQLITE_FULL` for SQLite's temporary files, and states the share.
+
+A tenant's **total** is its database, log and reservations. Forks that its owner tokens make count towards the same total. The larger the total, the more it must leave free, so the largest tenant is refused first and smaller ones keep writing.
+
+| Work | Leaves free, of the total | Plus, of the total or `min_free_disk_bytes`, whichever is less |
+|-|-|-|
+| Fork, import, download, large sort, growth by over 1 MiB in one transaction | 1/15, and at least 1/16 of the node's space | 5/8 |
+| Smaller growth, creation, backup jobs | 1/31 | 1/2 |
+| Transaction without growth, claim, move, in-place restore | 1/63 | 3/8 |
+
+- Reads and exports continue. With `--txid` or `--timestamp`, `tenant export` is a download, which needs space; `bilberry restore` needs none on a node.
+- Open read transactions keep the pages that change after they began. When a write needs that space, those after the oldest keep only 8 MiB or 1/16 of the database: the others fail with `backlog_full`, oldest first, and their streams end.
+- `DELETE`, `DROP` and `PRAGMA incremental_vacuum` are admitted, also after `BEGIN IMMEDIATE`. If another write of the transaction is then refused, the transaction is rolled back and its stream ends. Such a transaction may take half of the remaining space, or a quarter of `min_free_disk_bytes` from the reserve. `DROP TABLE` and `DELETE` without `WHERE` write few pages; split a larger `DELETE` if it is refused.
+- While other writes are refused, deletions may add a quarter of `max_log_bytes` to the tenant's log, or of `min_free_disk_bytes` if the disk is the cause.
+- Later inserts reuse the freed pages. `VACUUM` returns them to the disk.
+- Space is low below three times `min_free_disk_bytes`, when three quarters are reserved, and for 10 minutes after a refusal. The node then removes each deleted tenant's files as soon as it has restored them from the store.

@@ -31,3 +31,13 @@ A tenant that had filled its node's disk could not be drained: the proof's resto
 We expected to remove more code than we added. Without tests, `control/` lost 1,211 lines and gained 1,641. The lifecycle lost nine actions, two events and two states, and the three replay exceptions are gone. But the collector needs its own scheduler, since copies are now retired while their tenant is served, and a package boundary costs declarations.
 
 A failover onto a damaged backup needs space for a second copy of the database, where it used to replay in place.
+
+## Rules in detail
+
+One **collector** deletes retired copies, four at a time. It waits until the tenant's owner is hydrated, unless disk space is low, and then needs the evidence above. Files and the log records that follow them stay until both are proved. A proof costs one restore of each state, and needs no disk space.
+
+If the store lacks a state, the collector offers the copy to the owner. The owner writes segments from the offered log, also for a range that was listed as lost, and repairs from its own database. It also uploads, from the offered copy, an undo point whose snapshot a failover interrupted. If it has no database, it moves the tenant to the offering node, which builds a database from the retired files without changing them.
+
+If the offered files are at a lost point, the owner uploads them as a snapshot, in a generation with reason `recovery` unless one starts there. That point and the intact segments after it then restore. Within a damaged segment or a skipped range, only that point is recovered, and the segment's end if the copy leads there. So is an expired txid that a fork pins, also from a retired log. A copy that still holds a lost point stays until that point expires, and `/healthz` reports it.
+
+A draining node claims no tenant that it holds nothing of. A drain returns once the collector is done, no creation, claim or move is under way, and the tenants of the node's abandoned streams have owners. The disk may then be erased. If a retired copy holds a state that no backup has, the drain moves every tenant and then fails with `conflict` and the copy's path. Move or delete that directory, and drain again. The same holds for a quarantined log. The drain also fails while another node's log needs this node as a replica. It fails too, and keeps the files, if their tenant cannot be claimed or its owner stays silent for 2 minutes. A tenant without a database, whose loss is recorded, moves and fails over like any other.

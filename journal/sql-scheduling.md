@@ -51,3 +51,13 @@ A fixed higher value would change the collector and every pool for all loads, so
 | Write transaction | 42.0, 41.2, 42.8 | 40.2, 42.2, 39.6 |
 
 The read was 1 µs slower in each pair, of the 200 µs that a request costs a real node. A profile puts only 0.9% of the read in `Poll`, so most of that difference is unexplained. Allocations are equal. Statements over about 0.5 ms lose a quarter of the cores, or one of two.
+
+## Rules in detail
+
+A statement that runs for more than about 0.5 ms needs a slot. A node has slots for three quarters of its cores, rounded down, and at least one. The other cores stay free for short statements, the log and heartbeats, unless the node has had no short statement and no write for a second. The commit of over 512 KiB needs a slot too. `bilberry_resource_reserved{resource="cpu"}` shows the slots in use.
+
+Tenants get equal time, in slices of 2 ms, however many statements each runs. A fork made with an owner token shares its source's time. Snapshots and verifications that a client requests count as one more tenant.
+
+Within a tenant, four queues take turns: the holder of the write lock, new statements, a few long ones that run to their end, and the other long ones. While over 32 long ones are in progress, new reads wait, in arrival order; one that has used three quarters of its time limit gives way. So a tenant that asks for more than its share still completes some statements, and the rest fail with `SQLITE_INTERRUPT`.
+
+Nothing can suspend a statement inside one long instruction, such as a quadratic `LIKE`. A tenant runs about as many of those as the node has cores, and its other reads wait. The node raises `GOMAXPROCS` by their number, so that the kernel shares the cores, but the neighbours' commits are slower until they end.

@@ -57,3 +57,15 @@ A four-node dev cluster with the `s3` profile, on a machine that other work kept
 | From a kill to a write on each of 8 tenants, in s | 12.8, 12.6, 11.8 | 12.7, 11.8, 12.0 |
 
 The 250 to 300 ms of a creation is the recorded name. The pause grows by about 100 ms and does not depend on the size.
+
+## Rules in detail
+
+A tenant whose manifest is missing stays in its stream's index and is retried, even if the node has no files of it. A drain reads that manifest again, and moves the tenant if it is back.
+
+A **detached** tenant's requests wait. A handoff, deletion or undeletion is written to the manifest only then, because the write may arrive after its sender has restarted. A node that finds a tenant detached rewrites its manifest before it serves it, so that such a write fails. If the store fails before the write is sent, a move or deletion gives `unavailable` and requests resume. If it fails later, the target of a move applies the write or loads the tenant from the source's manifest. While neither node can resolve the write, the source serves only reads. A revocation or change of retention is acknowledged only if the node is still the owner after its write.
+
+A creation or undeletion sets `pending_name` in the manifest, binds the name, writes the holder and clears the field. From format 5, an empty tenant or a fork answers once it is bound and both copies of its source's manifest have its pin. The field stays until the pin is witnessed, so a later owner repeats the pin. Before a source expires a generation or itself, it also pins each listed fork that depends on it. An import, and a fork of a deleted source or of a point within 12 h of its expiry, answer after the last step. A creation that loses its name is deleted, and expires after a minute. An undeletion commits its restoring transaction after the binding. If it is refused or interrupted before that transaction, the tenant stays deleted and unchanged.
+
+`name-holders/<name>` records the last tenant that was bound, in the format of a binding. If both copies of the binding are lost, the name still resolves to a live holder and cannot be taken, and the owner binds it again at its next audit or load. If both are rolled back to a former tenant, the holder decides. An audit also rewrites the binding of a deleted tenant, and the entry of a fork. The first start on a copy of the bucket repairs outdated names too.
+
+If the holder is lost too and another tenant takes the name, the first one is **displaced** at that audit or load, unless its name is still pending and it has no transaction. It logs an error, serves no request, shows as unprotected and is not deleted. `bilberry restore id:ID` restores it, and it takes the name back if the other tenant is deleted. A tenant without a retained transaction of its own, such as an interrupted creation, never takes the name from a later tenant.

@@ -56,3 +56,19 @@ Expiry has its own time, which makes up a jump at a tenth of the elapsed time. I
 - Errors under the 1 s resolution of `Date` are not seen, nor is an error that every clock has from the start.
 - A pause is revealed by the answer to a pack's upload, so that pack precedes its range by one pack interval. A recovery [restores the range](bugs/e605-pause-and-crash-mislabel-a-commit.md) if any clock still shows the pause.
 - A pause of every node at once, with a store elsewhere, cannot be told from a forward step of the store, so [both are uncertain](bugs/e606-pause-of-all-nodes.md).
+
+## Rules in detail
+
+| Fault | Timestamps |
+|-|-|
+| The clock of one node, or of all nodes, steps | Exact |
+| The store's clock steps | Exact after a step back. A forward step looks like a pause of every node: uncertain until it is reverted, and permanently under a single node or across a restart |
+| The store's hosts have different clocks | Uncertain until they have agreed with the nodes for 10 s |
+| A node is suspended, or every clock steps while its machine is on | Uncertain in the period that was skipped or repeated |
+| Every request takes over a second to reach the store | Uncertain just after each commit until the owner gets a fast answer; permanently if that node restarts first |
+| The nodes and the store differ from the start, or drift apart | Uncertain from their last agreement until the next. During a store outage, a change of up to a tenth of its length counts as drift |
+| The time to reach the store and the lead of its clock add up to over 1.1 s | Uncertain just after each new commit, until one answer is faster or shows that lead |
+| The owner crashes with unpublished commits | Exact if a log replica that received them keeps running. Otherwise uncertain from the first of them until the recovery, because a pause before them looks the same |
+| A clock was ahead, and is corrected | Uncertain until true time reaches its last reading, because commit times never decrease |
+
+Expiry counts neither a jump nor a node's downtime as elapsed time, so history may stay that much longer than its retention. A node with an empty disk continues from its neighbours, or from the last time that they closed. A fork's lifetime includes the downtime, since its deletion can be undone. A commit, fork or deletion with an uncertain time counts from the latest time that it may have.
