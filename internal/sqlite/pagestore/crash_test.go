@@ -86,11 +86,12 @@ func (f *fixture) listWorkloadSteps(snapshots map[string]chain.Txid) []func() er
 	}
 }
 
-func (f *fixture) checkRecovery(snapshots map[string]chain.Txid) {
-	f.restartStore()
+func (f *fixture) checkRecovery(snapshots map[string]chain.Txid) (openedTxid chain.Txid) {
+	openedTxid = f.restartStore()
 	for name, txid := range snapshots {
 		f.checkSnapshotView(name, txid)
 	}
+	return openedTxid
 }
 
 func TestPowerLossAtEveryFileOperationLosesNoDurableTransaction(t *testing.T) {

@@ -17,10 +17,9 @@ func TestCheckpointThatOpenReportsAfterAFailedFsyncIsDurable(t *testing.T) {
 		_ = runSteps(f.listWorkloadSteps(snapshots)...)
 		wasInjected := stopFault()
 		f.restartStore()
-		reportedTxid := f.store.checkpointed.Txid
+		reportedTxid := f.store.CheckpointedTxid()
 		f.losePower()
-		f.checkRecovery(snapshots)
-		require.GreaterOrEqual(t, f.store.checkpointed.Txid, reportedTxid)
+		require.GreaterOrEqual(t, f.checkRecovery(snapshots), reportedTxid)
 		return wasInjected
 	})
 }

@@ -160,16 +160,19 @@ func (f *fixture) losePower() {
 }
 
 // restartStore reopens the store and checks its state before and after replaying the log.
-func (f *fixture) restartStore() {
+// It returns the checkpointed txid before the replay, which may start a background checkpoint.
+func (f *fixture) restartStore() (openedTxid chain.Txid) {
 	f.closeStore()
 	checkpointedTxid := f.store.CheckpointedTxid()
 	require.NoError(f.t, f.openStore())
-	require.GreaterOrEqual(f.t, f.store.CheckpointedTxid(), checkpointedTxid)
+	openedTxid = f.store.CheckpointedTxid()
+	require.GreaterOrEqual(f.t, openedTxid, checkpointedTxid)
 	f.checkCurrentState()
 	require.NoError(f.t, f.log.WaitDurable(context.Background(), chain.Txid(len(f.history)-1)))
 	require.NoError(f.t, f.store.Replay(context.Background(), iterateRecords(f.log.records...)))
 	require.EqualValues(f.t, len(f.history)-1, f.store.Position().Txid)
 	f.checkCurrentState()
+	return openedTxid
 }
 
 func generateBytes(random *rand.Rand, size int) []byte {
