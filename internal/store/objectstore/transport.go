@@ -2,12 +2,9 @@ package objectstore
 
 import (
 	"context"
-	"crypto/x509"
-	"fmt"
 	"io"
 	"net"
 	"net/http"
-	"os"
 	"strconv"
 	"sync/atomic"
 	"syscall"
@@ -72,25 +69,6 @@ func bindDialToAttempt(dial dialFunc) dialFunc {
 		}
 		return connection, err
 	}
-}
-
-// trustCAFile replaces client if path is set. It does not modify client, so that
-// the credential providers keep the system's certificates.
-func trustCAFile(client aws.HTTPClient, path string) (aws.HTTPClient, error) {
-	if path == "" {
-		return client, nil
-	}
-	content, err := os.ReadFile(path) //nolint:forbidigo // Configuration is read before the node starts.
-	if err != nil {
-		return nil, fmt.Errorf("read the store's CA file: %w", err)
-	}
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(content) {
-		return nil, fmt.Errorf("the store's CA file %s contains no PEM certificate", path)
-	}
-	return newHTTPClient().WithTransportOptions(func(transport *http.Transport) {
-		transport.TLSClientConfig.RootCAs = roots
-	}), nil
 }
 
 // selectHTTPClient applies options.Transport and options.OnServerTime to the network client.
