@@ -1,6 +1,6 @@
 # The agent beside Litestream
 
-[Performance](../docs/operate/performance.md#the-agent) has the figures. The agent meets its targets for lag, WAL size and a transaction's p99, and misses that for CPU: 0.7 of Litestream's.
+[Performance](release-figures.md#the-agent) has the figures. The agent meets its targets for lag, WAL size and a transaction's p99, and misses that for CPU: 0.7 of Litestream's.
 
 ## Where the CPU goes
 

@@ -47,3 +47,9 @@ The failures are those of `verify`. On 4 cores the busiest tenant's took over 15
 ## An owner that keeps stalling
 
 Every late heartbeat renewed the grace, so an owner that ran for 0.1 s in every 7 s was never fenced. Silence beyond the timeout now uses the grace up, and a quarter of the time within the timeout gives it back. In one run on real processes, that owner was replaced, and 17 of 17 writes from 35 s on finished within 2 s. We did not repeat the starvation measurements above.
+
+## Rules in detail
+
+So a member adds `T/2` to its timeout for each heartbeat that follows `0.15T` of silence, except the first, up to a total of `6T`. The addition decays by `T` in every `8T`. Silence beyond `T` uses up the addition, which returns at a quarter of the time that the owner keeps within `T`. So an owner that keeps stalling is fenced. A refused connection or a restarted owner cancels it, so a busy process that dies is still fenced after `T`. A busy machine that loses power or its network takes up to `6T`.
+
+The member logs `fencing a silent owner`, with the `silence` and the `grace` that it had added.

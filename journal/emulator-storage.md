@@ -42,3 +42,17 @@ One emulator with profile `none`, client in the same process, on a 32-core AMD E
 | PUT of 8 MiB | 0.65 to 0.87 GB/s | 4.0 to 6.1 GB/s |
 | GET of 8 MiB | 0.95 to 1.04 GB/s | 5.9 to 11.1 GB/s |
 | PUT of 4 KiB | | 6,400 to 10,400 a second |
+
+## Rules in detail
+
+It implements path-style PUT, GET, HEAD, DELETE, batch delete, listings and multipart uploads, and returns 501 for the rest. It validates conditions, checksums and Signature Version 4, except chunk signatures. Every bucket name exists. Objects survive a crash of the process, and with `--sync` a power loss. It accepts the key in `--credentials-file` or in the AWS variables; with neither, it accepts any request and listens only on loopback. `emulator.NewInProcess` runs it in memory for Go tests.
+
+A prefix is a key's first element, as in a bucket that S3 has not split yet, so a cluster under `s3://BUCKET/PREFIX` has one. `--partition-depth N` takes N elements, and 0 all but the last.
+
+To scale out, start N emulators with `--shard-count N`, and repeat `endpoint=` in the store URL. Clients distribute keys by hash, so the endpoints' number and order must not change. Each shard enforces an N-th of the prefix limits, and a listing counts N times.
+
+| Call | Body or result |
+|-|-|
+| `PUT /_emulator/faults` | `{"seed": 1, "rules": [{"fault": "abort", "probability": 0.1, "method": "PUT", "key_contains": "/packs/", "client": "node-1", "delay_ms": 0}]}` replaces the rules. Only `fault` is required. The first rule that fires wins. |
+| `POST /_emulator/damage` | `{"key", "action", "offset"}`. `key` is relative to the bucket. The actions are listed below. `offset` defaults to half the size. |
+| `GET /_emulator/stats` | `requests` by method, `bytes_received`, `bytes_sent`, `bytes_stored` and `object_count`; the same by key kind in `kinds`; traffic by node in `clients`; `faults` and `throttled` counts. Failed requests count, and a batch delete counts once. |

@@ -63,3 +63,14 @@ We suspected the flat keys of the witnesses. They are not the cause, and the tab
 | `e1eab94` with its own emulator, which limited each directory | 13.6 | 12.1 | 32 | 0 |
 
 The target of 15 s is still missed on a bucket that S3 has never split. It needs about 22 reads for each tenant, everything else in that time included. A trace of an idle claim has 11 reads up to the swap, and 11 after it: five for time records of format 4, four for the name, one for the load's bound, and one repetition. The second replica then reads three more. Delaying the time records and that check until the failover has ended would be enough by this count. It was not built, because the time records protect timestamps and their order needs its own tests.
+
+## Rules in detail
+
+| Event | Steps |
+|-|-|
+| Restart | The node seals its last epoch from the log's copies, opens the next one, and replays each database to the end of its chain. Local files and records are reused only if they reproduce that position's checksum. |
+| Fenced while running | The same steps, without leaving the process. |
+| Failover | After `suspect_timeout` a replica seals the epoch. Once the owner has been silent for `failover_timeout`, the first replica abandons the stream and asks other nodes, preferably standbys, to claim the tenants: first those with a recent commit or a waiting request, then the others at a bounded rate. It reads the failed node's packs once for all claimers, and tells waiting routes who they are. A claimer opens the backup, changes the manifest, and hydrates afterwards. After a clean stop the replica waits five times `suspect_timeout`, and up to three times that for an owner that answers but is still starting. |
+| Move | The target restores the database, unless it is the standby or the tenant is idle, and catches up. The owner then pauses requests, publishes and compacts its tail, and changes the manifest. It keeps its copy until the target is hydrated. |
+
+Each node also probes its successors in a hash ring, up to the first that serves, and finishes a failover that the replicas did not. A node that answers but cannot serve gives up its tenants itself. Log replicas are ring successors in other failure domains that hold few copies. Placement compares the load of three nodes, and prefers those without a fault. Routes are cached hints, and are kept while an owner restarts. While an owner is down, its routes follow the directory and the claimers, and all nodes share a bounded rate of lookups in the store.

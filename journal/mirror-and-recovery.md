@@ -61,3 +61,7 @@ Three later runs, on 8 cores of a busier machine, had every tenant written after
 The disaster test also passed once from MinIO to SeaweedFS, and the live copy once with e1eab94 as the original. Nine planted bugs, one for each guard that has a test of its own, all failed their tests.
 
 The design added about 3,400 lines without tests. It removed only the key table of `inspect` and `RepairCopiedName`; [the cluster record](cluster-record.md) has the deletion that it allows.
+
+## Rules in detail
+
+The mirror copies a manifest's objects, then the manifest cut at its compacted position, then its name. It also follows each stream through consecutive slots, never past a seal, and stores the pieces of many packs in one object. A mirrored tenant is its manifest and the pieces that continue that by txid and checksum; a closed time counts only if they reach its head. Packs announce manifest changes, and a listing of the witnesses finds what a crash has dropped. Each write is conditional and follows a check of both cluster records. A recovery or promotion changes a record and then rewrites every manifest, which fences a paused mirror. Recovery gives all tenants to one abandoned stream, from which new nodes claim them as in a failover. `store/layout` lists each kind of object with its copy order and deletion rule.

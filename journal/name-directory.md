@@ -93,3 +93,9 @@ Three alternating runs on an otherwise idle 32-core machine, with 200 clients fo
 The rate is 200 clients divided by the latency, so the target of 600 needs a creation in two rounds of PUTs. The reads miss the target of 20; the anchor checks of the cluster record are about 3 of them. Peer calls were not counted in these runs. The start is slower; that was not investigated.
 
 At `9e33db5`, before the anchor checks, the lag, commit latency and CPU of one server and the time of a fork were within the range of `e1eab94`. Those are the figures in the manual.
+
+## Rules in detail
+
+A creation, fork or undeletion registers on two of the three before it replies, or goes on after a second without them. Owners register again, in batches, when those nodes change or restart. After a cold start, a name check waits until the tenants of every node are registered, and reads those of a silent node from the store. Entries outlive their owner, so they keep a name taken whose objects the store has lost.
+
+Entries are hints: the store's conditional PUT decides every name. Only after a known loss in the store must a name be proved unused. Its directory nodes then collect their entries from every node, once in 30 s, and a creation is refused while a node that may own tenants is missing. Until every node reads format 5, a name check also asks every node, and reads the stream index of a silent 0.4 node.

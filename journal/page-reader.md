@@ -64,3 +64,7 @@ The txid-major segments have no merged sections. The patch log, deferred spans a
 
 - The separate gain in seconds of the early hedge, of the b-tree prefetch and of `PrefetchPoint`. A latency model gave 0.07 s for the hedge, and for the prefetch 0.05 s on a query and 0.4 s on a fork's first write. Two runs of `bench point-in-time` at 1 GB were void before their first sample, at load averages of 120 to 300: one write reached the 30 s timeout, and one node did not load its tenant in time.
 - Peak memory of a restore from layers. It reserves up to 6 MiB for each of 32 workers, and up to 128 MiB of cache, where txid-major history reserves 168 MiB.
+
+## Rules in detail
+
+The **page reader** follows the same plan for single pages. It serves past SQL, sparse copies and in-place restores. Opening takes two round trips: every index and the pack tail, then the point's position beside the top of each b-tree. It checks that the snapshot, the layers and the tail join by checksum. A page then takes one round trip, and each of its versions is checked against a tag. Scans are read ahead. After losing an object it reloads the manifest and plans again. Whatever it loads belongs to the node's block cache, so forks of one point share it.

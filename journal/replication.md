@@ -57,3 +57,36 @@ The simulation models the index and the drivers. It does not run package `stream
 ## Rate
 
 With 64 clients and one virtual disk, `go test -run '^$' -bench . -count 3 ./internal/replication` gave 62,000 to 75,000 commits a second without replicas, 29,000 to 30,000 with two, and 70,000 to 74,000 ownership rounds. That was before group commits were paced, at a load average of 25 to 35.
+
+## Rules in detail
+
+Under concurrent load, commits are grouped: the log is fsynced and sent once per `commit_interval`. A commit on a quiet node, a large transaction and a read are not delayed. Nor is that of a **sequential client**: a connection, stream or tenant whose last ten or so requests each came within 3 ms of the previous response. Above 16 concurrent requests for each core, those wait too, because that gives more commits.
+
+| Event | Result |
+|-|-|
+| A member's disk is nearly full | It keeps half of `min_free_disk_bytes` above the reserve for its own tenants, and gets no frames while another member can acknowledge. If all are full, large transactions and tenants with a large log get `backlog_full`, and small commits continue. |
+| A member is slow, down or out of disk space | Commits use another member. At most 8 MiB are in flight to it, and it catches up from the owner's file. After `T` of silence or `2T` of lag, a spare node is backfilled and replaces it. Without a spare, it leaves the index after `5T` without progress, and rejoins once it has caught up. |
+| A member returns, on any disk | It counts again once another member, or else the store, confirms that the owner is not fenced. |
+| No member is reachable | Commits and reads wait. |
+| The owner is silent for `T` | A member fences the copies and seals the epoch, unless the owner or another member reports the owner alive. A member that reaches neither does nothing, unless it is the only member. |
+| The owner is busy | The members wait for up to `6T`. |
+| A member shares the owner's `failure_domain` | It is replaced once the owner knows a node of another domain. |
+| The store is down | Commits continue. No recovery starts and no member is replaced. Each copy grows with the owner's unshipped log. |
+| The store rolls back both copies of the stream index | The packs show it: each epoch stores one before it acknowledges a commit, and one before it adds a member. Recovery and restore advance the index from them. A seal replaces collected packs from any log copy that still has their frames. If none has, the index counts as lost. An abandoned stream is abandoned again. |
+| A log entry does not continue its tenant's history | The epoch ends. The seal leaves out an outdated attach or detach entry. Any other may be an acknowledged commit, and needs `accept-loss`. |
+| The owner's fsync fails | Every waiting commit fails with an unknown outcome, and the epoch is sealed. |
+| The owner finds a damaged frame while it ships | The same. The seal takes the frame from a member. |
+| The owner finds one while it backfills a member | Another member supplies it, or else the epoch is sealed. |
+| Compaction or a restart finds a damaged frame in the owner's log | It reads that transaction from the store instead. The other records stay, except that a damaged first entry of a tenant in an epoch drops its records of earlier epochs. |
+
+A copy is *intact* unless it is unreachable, empty, or behind: short of an offset that the store or another copy proves it once held, or damaged at a frame that no copy supplies. An intact copy may still have been rolled back while its node was down. It is *verified* if that is excluded: the owner's in the process that opened the epoch, and a member's once the owner has contacted it after its last start. The copy of a process that has been replaced does not count.
+
+Otherwise the tenants wait, and the error names each copy's condition. No timeout ends the wait, because the silent copy may be the only one with the last commits. So a machine that is gone for good blocks a recovery if the owner crashes while that machine is still a member, or if it was the owner and a member crashes before the seal. Remove that node: that counts as the reply of an empty disk, and nothing is lost.
+
+| Copy | Discarded once |
+|-|-|
+| A member's frames | Verified segments cover them. Those that the stored stream index covers go earlier if they exceed `max_log_bytes`, or if less than three times `min_free_disk_bytes` is free. The same holds after the member restarts or is replaced. |
+| A member's copy of an epoch | The member has read the seal from the index, and the epoch's packs are compacted, or intact while its disk is that short of space |
+| The owner's frames | Verified segments cover them |
+
+A seal ships a damaged pack that the index does not cover again from the log. After the seal, the members read the uncompacted packs and large transactions, and write the damaged pieces again. So the loss of a pack together with the owner's disk loses nothing.

@@ -49,3 +49,12 @@ The last segment is committed in the switch's own manifest change. As a change o
 A timeout of 50 s a run voided all runs with a standby, and all but one of the earlier code, which gave 2.41 s and 0.85 s for `rewind`. It also ended one `bulk-rewind` run after its sample. So this is no alternating comparison. Allow 80 s.
 
 With a standby, on 8 shared cores at 600 MB, three switches replied in 1.0, 1.6 and 5.3 s, and paused writes for a median of 1.06 s. The slowest waited for a standby that was behind, which led to the 1 s rule above. Nothing above 1 GB was measured.
+
+## Rules in detail
+
+An in-place restore takes the next txid, so the replaced history stays restorable. While writers go on, it lists the pages that have changed since its point. It also has the standby checkpoint the current state, or else restores that from the store, repairing the backup if that fails. The commits since then follow in the pause.
+
+| Difference | Steps |
+|-|-|
+| Small | It reads those pages, takes the write lock, starts a generation at the replaced state, and commits a transaction that must have the point's checksum. Owner and standby keep that state in a view until its snapshot is uploaded. |
+| Large | It **switches**: it detaches the tenant, and one manifest change adds a generation whose parent is the point. The tenant loads again with sparse files. Owner and standby retire their former ones. |

@@ -34,3 +34,9 @@ For n1871 and e401 the information is gone. The listing says `name_unconfirmed`,
 `make test-upgrade` took 64 s, with the builds of four releases: one rolling upgrade with two rollbacks, eight upgrades after SIGTERM or SIGKILL under load, and three refusals. No acknowledged row was missing. With three more upgrades that lack one machine, it took 108 s at a load average of 45.
 
 The floor removed 345 lines of source and added 272, of which the new refusal has about 140. Tests lost 265 lines and gained 159, before the new upgrade tests. These counts omit the checks in the log and the SQL routes.
+
+## Rules in detail
+
+Every stored format has a magic number, a version and checksums. Blocks with columns and manifests with layers have version 2. A manifest or stream index that release 0.1 must not rewrite has version 129. In every release but the first, which calls it corrupt, an intact object of an unknown version gives the error `internal` ("written by another release"); it is not damage and is not repaired. Later releases must open this data, unchanged or through tested migrations; `test/compatibility` holds a stored backup and data directories for that purpose. `bilberry inspect KEY` validates and describes any stored object.
+
+A node raises its record's version to a format before it first writes that, and raises those of stopped nodes to 4. An earlier release cannot start under such an id, and is refused under a new one, except for 0.1. If it runs already, upgraded nodes give it no tenant and no log, and `/healthz` names it from 0.2 on. One that was drained and stopped during the upgrade can still place a tenant on itself for a client that calls it directly. From format 5, a node refuses a cluster record whose `min_format` it does not read.

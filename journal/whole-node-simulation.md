@@ -109,3 +109,20 @@ A test of seed 2236 on four whole nodes passed without the fix, probably because
 | 2460, 14789 | A rollback brought back files from before an in-place restore, whose earlier history was damaged in the store. The owner replayed over them without a proof. | Covered by the read-back of files that precede a generation, which landed after that run. |
 | 10838 | The same, but every snapshot was damaged, so the read-back leads to the last-resort replay, which overwrote the undo point. | The files are copied to `salvaged/` first. So is a checkpoint if the backup lacks both it and the end of the log. The oracle counts that copy by its checksum. |
 | 223811 | False alarm. A torn upload was deleted by a fault and uploaded again. Undoing that recent damage put the torn bytes over the intact segment. | The oracle counts the store as it is and after each step of the undoing. |
+
+## Rules in detail
+
+During recovery the simulation acts as an operator. It puts back a record that has lost both copies or stays rolled back, moves an unrepairable tenant to a node that has its files, and accepts a loss only if several disks were lost or a tenant lost both its backup and its files.
+
+A third of the seeds end with one fault in a healthy cluster: a machine that stays down, also during another's restart; a slow disk; or a step of every clock. The tenants must return with no operator. If all nodes crash and one machine is gone, the operator may only run `node remove`.
+
+Each write appends its id to a table and derives its other rows from that id, so every file and query result states the history that produced it.
+
+| Flag | Default | Meaning |
+|-|-|-|
+| `-first-seed`, `-seeds` | 1, 200 | The range of seeds |
+| `-concurrency` | the cores | Seeds at a time. Each has its own process, so a panic or deadlock fails only that seed. |
+| `-max-failures` | 20 | Failing seeds after which no more start; 0 runs all |
+| `-variant` | 0 | Another order of goroutines for the same seeds |
+| `-traces` | `bilberry-simulation` in the temporary directory | Receives `seed-N.trace` for each failing seed |
+| `-seed-timeout` | `5m` | Real time after which a seed counts as a deadlock |

@@ -16,7 +16,8 @@ const (
 	DamageTruncate = "truncate"
 	DamageFlip     = "flip"
 	// The next three make every GET fail until the object is overwritten or DamageMakeReadable
-	// is applied. They leave the content, HEAD and listings as they are.
+	// is applied. They leave the content, HEAD and listings as they are. A GET gives 503 SlowDownRead,
+	// as MinIO does for a corrupt object, ends after half of its body, or gives 403 InvalidObjectState.
 	DamageUnavailable  = "unavailable"
 	DamageCutBody      = "cut_body"
 	DamageArchive      = "archive"

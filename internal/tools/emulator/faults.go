@@ -13,22 +13,33 @@ import (
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
-// Fault names a way in which a request fails. docs/internals/testing.md describes each.
+// Fault names a way in which a request fails.
 type Fault string
 
 // The faults that a Rule can inject.
 const (
-	FaultUnavailable  Fault = "unavailable"
-	FaultAbort        Fault = "abort"
-	FaultPartial      Fault = "partial"
+	// FaultUnavailable answers 503.
+	FaultUnavailable Fault = "unavailable"
+	// FaultAbort closes the connection within the body, and applies nothing.
+	FaultAbort Fault = "abort"
+	// FaultPartial stores a truncated object if the condition holds, and answers 503.
+	FaultPartial Fault = "partial"
+	// FaultFalseSuccess answers 200 without a checksum echo, and stores nothing or a part.
 	FaultFalseSuccess Fault = "false_success"
+	// FaultLostResponse applies the request, and closes the connection.
 	FaultLostResponse Fault = "lost_response"
-	FaultTimeout      Fault = "timeout"
+	// FaultTimeout applies nothing, and closes the connection after the delay.
+	FaultTimeout Fault = "timeout"
+	// FaultDelayedApply answers 503, and applies the request after the delay if its condition holds then.
 	FaultDelayedApply Fault = "delayed_apply"
-	FaultSlowStream   Fault = "slow_stream"
+	// FaultSlowStream adds the delay to the transfer of the body.
+	FaultSlowStream Fault = "slow_stream"
+	// FaultStaleListing lists the objects as they were the delay ago.
 	FaultStaleListing Fault = "stale_listing"
-	FaultCorruptRead  Fault = "corrupt_read"
-	FaultConflict     Fault = "conflict"
+	// FaultCorruptRead changes one random byte of the response.
+	FaultCorruptRead Fault = "corrupt_read"
+	// FaultConflict answers 409. A batch deletion gets 200, and fails for half of its keys.
+	FaultConflict Fault = "conflict"
 )
 
 const maxFaultDelay = 24 * time.Hour

@@ -1,5 +1,3 @@
-// Package simulation runs whole nodes under simulated time, with a seeded mix of every operation
-// and every fault, and checks the promises. docs/internals/testing.md describes it.
 package simulation
 
 import (

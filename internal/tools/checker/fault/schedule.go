@@ -11,7 +11,7 @@ import (
 	"bilberry.dev/bilberry/internal/tools/emulator"
 )
 
-// The names of the faults. docs/internals/testing.md describes each.
+// The names of the faults.
 const (
 	nameKill      = "kill"
 	nameKillAll   = "kill_all"

@@ -1,4 +1,3 @@
-// Package judge decides from a history alone whether the promises in docs/use/guarantees.md held.
 package judge
 
 import (

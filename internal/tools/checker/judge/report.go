@@ -6,7 +6,7 @@ import (
 	"bilberry.dev/bilberry/internal/tools/checker/history"
 )
 
-// Check names a rule. docs/internals/testing.md describes each.
+// Check names a rule. The package comment describes each.
 type Check string
 
 // The checks.
