@@ -48,7 +48,7 @@ func newNodeCommand() *cobra.Command {
 			machine := resource.Capacities{}.ApplyDefaults()
 			runtime.MemProfileRate = heapSampleBytes
 			go resource.LimitRuntimeMemory(command.Context(), machine.MemoryBytes, engine.GetMappedHeapBytes)
-			go resource.AdjustProcessors(command.Context(), machine.CPUs, engine.CountUnyieldingStatements, runtime.GOMAXPROCS)
+			go resource.AdjustProcessors(command.Context(), machine.CPUs, engine.CountNonPreemptibleStatements, runtime.GOMAXPROCS)
 			return node.Run(command.Context(), settings, getVersion(), node.Environment{Capacities: machine, RepeatedStop: repeatedStop})
 		},
 	}

@@ -41,7 +41,7 @@ func (b *Bounded) UpdateAnchor(saved BootAnchor, boot Boot) BootAnchor {
 	next := BootAnchor{BootID: boot.ID, StartTime: b.Now().Add(-boot.Uptime)}
 	isUnchanged := next.BootID == saved.BootID && time.Duration(next.StartTime-saved.StartTime).Abs() <= tolerance
 	isConfirmed := b.current.Load().confidence == confirmed && b.errorBound == (interval{})
-	if isUnchanged || boot.ID == "" || !isConfirmed || b.measureSetback() != 0 {
+	if isUnchanged || boot.ID == "" || !isConfirmed || b.measureBackwardStep() != 0 {
 		return saved
 	}
 	return next

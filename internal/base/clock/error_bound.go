@@ -23,20 +23,20 @@ func (b *Bounded) BoundError() ErrorBound {
 		}
 	}
 	// If a jump back was wrong, true time has moved on while commit times stand still.
-	if setback := b.measureSetback(); setback != 0 {
-		bound = bound.extendTo(interval{0, time.Duration(b.Now()-b.uncertainty.lastJump.from) + setback + Resolution})
+	if backwardStep := b.measureBackwardStep(); backwardStep != 0 {
+		bound = bound.extendTo(interval{0, time.Duration(b.Now()-b.uncertainty.lastJump.from) + backwardStep + Resolution})
 	}
 	return ErrorBound{Ahead: -bound.low, Behind: bound.high}
 }
 
-// MeasureSetback returns the size of the last jump if it was backwards, and Now has not made it up yet.
-func (b *Bounded) MeasureSetback() time.Duration {
+// MeasureBackwardStep returns the size of the last jump if it was backwards, and Now has not made it up yet.
+func (b *Bounded) MeasureBackwardStep() time.Duration {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return b.measureSetback()
+	return b.measureBackwardStep()
 }
 
-func (b *Bounded) measureSetback() time.Duration {
+func (b *Bounded) measureBackwardStep() time.Duration {
 	if last := b.uncertainty.lastJump; last.size < 0 && b.Now() <= last.from {
 		return -last.size
 	}

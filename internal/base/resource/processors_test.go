@@ -9,16 +9,16 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestEachUnyieldingGoroutineAddsAProcessorWhileItRuns(t *testing.T) {
+func TestEachNonPreemptibleGoroutineAddsAProcessorWhileItRuns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var unyieldingCount atomic.Int64
+		var nonPreemptibleCount atomic.Int64
 		settings := make(chan int, 100)
-		go AdjustProcessors(t.Context(), 2, unyieldingCount.Load, func(count int) int {
+		go AdjustProcessors(t.Context(), 2, nonPreemptibleCount.Load, func(count int) int {
 			settings <- count
 			return 0
 		})
 		for _, count := range []int64{0, 8, 8, 10_000, 0} {
-			unyieldingCount.Store(count)
+			nonPreemptibleCount.Store(count)
 			time.Sleep(time.Second)
 		}
 		require.Len(t, settings, 3)

@@ -116,7 +116,7 @@ func TestReplicaReturnsWithOldOrEmptyDiskDuringStoreOutage(t *testing.T) {
 			c.commitEntries(3)
 			returning.startService()
 			c.waitForCopies("n1")
-			// Only n2 can confirm this round, which validates the new incarnation of n1.
+			// Only n2 can confirm this round, which validates the new load ID of n1.
 			c.setPartition("n1", true)
 			require.NoError(t, c.leader.ConfirmOwnership(t.Context()))
 			c.setPartition("n2", true)

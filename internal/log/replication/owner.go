@@ -118,7 +118,7 @@ func (s *Service) answerAsOwner(request protocol.Message, reply sendFunc) {
 			slog.Warn("loading the node's own log failed", "log", request.Log, "error", err)
 			return
 		}
-		// A recovery starts another round for each new incarnation, so a copy that stays unreadable keeps its own.
+		// A recovery starts another round for each new load ID, so a copy that stays unreadable keeps its own.
 		if previous == nil || !previous.isUnreadable || !loaded.isUnreadable {
 			loaded.fenced = previous != nil && previous.fenced
 			s.ownCopies[request.Log] = loaded

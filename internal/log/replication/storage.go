@@ -63,7 +63,7 @@ func (c *copyStorage) readMetadata(log protocol.LogID) (protocol.Metadata, error
 	return protocol.Metadata{Log: log, Base: base}, err
 }
 
-// loadCopy returns a new incarnation of the copy. An unreadable copy is
+// loadCopy returns the copy with a new load ID. An unreadable copy is
 // empty, unless the cause is temporary: the leader resets an empty copy.
 func (c *copyStorage) loadCopy(log protocol.LogID) (*protocol.Copy, error) {
 	c.closeFile()

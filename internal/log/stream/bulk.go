@@ -218,7 +218,7 @@ func (u *bulkUploader) startUpload(
 		// Any other error means that the transaction was aborted, the upload has yielded or the writer is stopping.
 		started.result.Store(ref)
 		started.hasYielded.Store(ref == nil && progress.HasYielded(ctx))
-		u.writer.cutterSignal.Notify()
+		u.writer.builderSignal.Notify()
 		return nil
 	})
 	return started

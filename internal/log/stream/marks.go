@@ -26,7 +26,7 @@ func (w *Writer) ScheduleMarkAdvance() {
 	defer w.mutex.Unlock()
 	if w.changes.firstTime.IsZero() {
 		w.flushCount++
-		w.cutterSignal.Notify()
+		w.builderSignal.Notify()
 		w.recordChange(false)
 	}
 }

@@ -119,7 +119,7 @@ func (w *Writer) publishPack(confirmed *pendingPack) {
 	w.servedPackRequestCount, w.lastPublicationTime = confirmed.packRequestCount, time.Now()
 	w.stats.addPack(confirmed)
 	w.recordPack(confirmed)
-	w.cutterSignal.Notify()
+	w.builderSignal.Notify()
 	w.changed.NotifyAll()
 }
 

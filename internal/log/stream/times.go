@@ -88,7 +88,7 @@ func (w *Writer) addUnstoredRanges(ctx context.Context, next *pack.Index, option
 // publishLateRanges publishes the ranges of former tenants while the stream has no heartbeat packs.
 func (w *Writer) publishLateRanges(ctx context.Context, options Options) error {
 	for contextutil.Sleep(ctx, options.HeartbeatInterval) {
-		if !w.getCutterInput().needsHeartbeats && len(options.TimeRecorder.ListUnstored()) > 0 {
+		if !w.getBuilderInput().needsHeartbeats && len(options.TimeRecorder.ListUnstored()) > 0 {
 			if err := w.PublishPack(ctx); err != nil {
 				return err
 			}

@@ -32,7 +32,7 @@ type Writer struct {
 	storage
 	epoch uint64
 
-	cutterSignal, indexSignal, collectorSignal, forwarderSignal contextutil.Signal
+	builderSignal, indexSignal, collectorSignal, forwarderSignal contextutil.Signal
 
 	mutex sync.Mutex
 	// index is the published state: stored, the confirmed prefix of packs, and local changes.
@@ -77,7 +77,7 @@ type Writer struct {
 func newWriter(objects storage, stored storedIndex) *Writer {
 	return &Writer{
 		storage: objects, epoch: stored.Epoch, index: stored.Clone(), stored: stored,
-		cutterSignal: contextutil.NewSignal(), indexSignal: contextutil.NewSignal(), collectorSignal: contextutil.NewSignal(),
+		builderSignal: contextutil.NewSignal(), indexSignal: contextutil.NewSignal(), collectorSignal: contextutil.NewSignal(),
 		forwarderSignal: contextutil.NewSignal(), pendingRanges: stored.Times.GetTenants(),
 		lastPieceSequences: map[chain.TenantID]uint64{},
 	}
@@ -92,7 +92,7 @@ func (w *Writer) Run(ctx context.Context, log Log, options Options) error {
 	w.mayHaveSegments.Store(index.Times != nil)
 	group, ctx := errgroup.WithContext(ctx)
 	packPublisher := &publisher{writer: w, options: options, group: group, pending: make(chan *pendingPack, maxInFlight)}
-	packCutter := &cutter{
+	builder := &packBuilder{
 		writer: w, log: log, interval: options.PackInterval, heartbeatInterval: options.HeartbeatInterval, publisher: packPublisher,
 		batcher: newBatcher(&index), bulk: newBulkUploader(w, log, group),
 		scanFinished: contextutil.NewSignal(), closure: timeClosure{closedTime: index.ClosedTime},
@@ -100,8 +100,8 @@ func (w *Writer) Run(ctx context.Context, log Log, options Options) error {
 		check: clockCheck{last: newSettledVerdict(index.ClosedTime)},
 	}
 	packCollector := &collector{writer: w, clock: options.Clock, grace: max(options.GCGrace, minGrace), getCompactedTxid: options.CompactedTxid}
-	group.Go(func() error { return packCutter.run(ctx) })
-	group.Go(func() error { return packCutter.watchLog(ctx) })
+	group.Go(func() error { return builder.run(ctx) })
+	group.Go(func() error { return builder.watchLog(ctx) })
 	group.Go(func() error { return packPublisher.run(ctx) })
 	group.Go(func() error { return packCollector.run(ctx) })
 	group.Go(func() error { return w.maintainIndex(ctx, log, options) })
@@ -167,8 +167,8 @@ func (w *Writer) PackLatency() time.Duration {
 	return min(w.packLatency, maxExpectedPackLatency)
 }
 
-// cutterInput is the part of a Writer's state on which the cutter's schedule depends.
-type cutterInput struct {
+// builderInput is the part of a Writer's state on which the pack builder's schedule depends.
+type builderInput struct {
 	mark, flushCount, packRequestCount uint64
 	needsHeartbeats                    bool
 	// statesUncheckedLag is set while the last pack makes readers refuse timestamps until the store checks the clock.
@@ -186,10 +186,10 @@ func (w *Writer) needsHeartbeats() bool {
 	return false
 }
 
-func (w *Writer) getCutterInput() cutterInput {
+func (w *Writer) getBuilderInput() builderInput {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return cutterInput{
+	return builderInput{
 		mark: w.index.Mark, flushCount: w.flushCount, packRequestCount: w.packRequestCount,
 		needsHeartbeats: w.needsHeartbeats(), statesUncheckedLag: w.index.Times.StatesUncheckedLag(),
 	}
@@ -280,7 +280,7 @@ func (w *Writer) requestPack() (requestCount uint64) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.packRequestCount++
-	w.cutterSignal.Notify()
+	w.builderSignal.Notify()
 	return w.packRequestCount
 }
 
@@ -290,7 +290,7 @@ func (w *Writer) flushPack(ctx context.Context) (scannedOffset uint64, err error
 	w.flushCount++
 	flushCount := w.flushCount
 	w.mutex.Unlock()
-	w.cutterSignal.Notify()
+	w.builderSignal.Notify()
 	err = w.waitWithProgress(ctx, &w.index.Mark, func() bool {
 		scannedOffset = w.index.ScannedOffset
 		return w.servedFlushCount >= flushCount

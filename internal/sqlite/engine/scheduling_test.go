@@ -112,7 +112,7 @@ func TestLongerQueryTimeoutCoversOneStatementAndItsTransaction(t *testing.T) {
 	})
 }
 
-// countingRows takes rowDuration for each row, and records the most unyielding statements that it saw.
+// countingRows takes rowDuration for each row, and records the most non-preemptible statements that it saw.
 type countingRows struct {
 	timedRows
 	maxCount int64
@@ -120,11 +120,11 @@ type countingRows struct {
 
 func (r *countingRows) WriteRow(row []engine.Value) error {
 	err := r.timedRows.WriteRow(row)
-	r.maxCount = max(r.maxCount, engine.CountUnyieldingStatements())
+	r.maxCount = max(r.maxCount, engine.CountNonPreemptibleStatements())
 	return err
 }
 
-func TestOnlyAStatementInOneLongInstructionCountsAsUnyielding(t *testing.T) {
+func TestOnlyAStatementInOneLongInstructionCountsAsNonPreemptible(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		session := enginetest.Open(t, enginetest.Options{Scheduler: timeslice.NewScheduler(2, nil)}).OpenSession(t)
 		for _, test := range []struct {
@@ -136,7 +136,7 @@ func TestOnlyAStatementInOneLongInstructionCountsAsUnyielding(t *testing.T) {
 			_, err := session.Execute(t.Context(), &engine.Statement{SQL: test.sql}, rows)
 			require.NoError(t, err)
 			require.Equal(t, test.expectedCount, rows.maxCount, test.sql)
-			require.Zero(t, engine.CountUnyieldingStatements())
+			require.Zero(t, engine.CountNonPreemptibleStatements())
 		}
 	})
 }

@@ -31,7 +31,7 @@ type Clock interface {
 	IsCheckedSince(startTime time.Time) bool
 	ObserveReplica(replicaTime chain.Time)
 	WatchAnswers() (answeredAt time.Time, nextAnswer <-chan struct{})
-	MeasureSetback() time.Duration
+	MeasureBackwardStep() time.Duration
 	ListUncertainRanges() []clock.UncertainRange
 }
 
@@ -87,7 +87,7 @@ func (r *Recorder) ObserveCommit(tenant chain.TenantID, commitTime, now chain.Ti
 	times := r.markChanged(tenant, commitTime)
 	lead := time.Duration(commitTime - now)
 	// If a jump back was wrong, true time has passed commitTime. Doubling keeps the writes few.
-	if lag := r.MeasureSetback() - lead; lag > clock.Resolution {
+	if lag := r.MeasureBackwardStep() - lead; lag > clock.Resolution {
 		times.addHeld(commitTime, commitTime, clock.Resolution<<bits.Len64(uint64(lag/clock.Resolution)))
 	}
 	if lead <= clock.Resolution {

@@ -22,10 +22,10 @@ type DiskWork struct {
 	end uint64
 }
 
-// Copy is a replica's copy of one log, during one incarnation.
+// Copy is a replica's copy of one log, from one load from disk until the next.
 type Copy struct {
 	metadata           Metadata
-	incarnation        uint64
+	loadID             uint64
 	start, end, synced uint64
 
 	created  bool // The copy is on disk or queued to be.
@@ -42,16 +42,16 @@ type Copy struct {
 }
 
 // NewCopy returns a copy that does not exist on disk.
-func NewCopy(log LogID, incarnation uint64) *Copy {
-	return &Copy{metadata: Metadata{Log: log}, incarnation: incarnation}
+func NewCopy(log LogID, loadID uint64) *Copy {
+	return &Copy{metadata: Metadata{Log: log}, loadID: loadID}
 }
 
 // LoadCopy returns a copy whose frames from start to end are fsynced.
-func LoadCopy(metadata Metadata, start, end, incarnation uint64) *Copy {
-	return &Copy{metadata: metadata, incarnation: incarnation, start: start, end: end, synced: end, created: true, present: true}
+func LoadCopy(metadata Metadata, start, end, loadID uint64) *Copy {
+	return &Copy{metadata: metadata, loadID: loadID, start: start, end: end, synced: end, created: true, present: true}
 }
 
-// NeedsReload reports whether a write failed and the driver should load a new incarnation from disk.
+// NeedsReload reports whether a write failed and the driver should load the copy from disk again.
 func (c *Copy) NeedsReload() bool { return c.failed && !c.metadata.Fenced }
 
 // GetStart returns the offset below which the frames are released.
@@ -68,7 +68,7 @@ func (c *Copy) ReceiveAppend(request Message) []Message {
 	replyNow := len(request.Frames) == 0 || request.Round != c.lastAppend.Round
 	c.lastAppend = request
 	c.lastAppend.Frames = nil
-	if c.metadata.Fenced || request.Incarnation != c.incarnation {
+	if c.metadata.Fenced || request.LoadID != c.loadID {
 		return []Message{c.buildReply(request, KindStatus, 0)}
 	}
 	c.recordProofs(request)
@@ -80,7 +80,7 @@ func (c *Copy) ReceiveAppend(request Message) []Message {
 }
 
 // recordProofs keeps the leader's proofs. Because request names this
-// incarnation, they cover every acknowledgement of earlier incarnations.
+// load, they cover every acknowledgement of earlier loads.
 func (c *Copy) recordProofs(request Message) {
 	c.metadata.Proofs = c.metadata.Proofs.Merge(request.Proofs)
 	if !c.verified && c.metadata.Proofs.FindOffset(request.To) > c.synced {
@@ -155,7 +155,7 @@ func (c *Copy) TakeWork() (DiskWork, bool) {
 
 // CompleteWork records the result of work. After a failure the copy accepts no
 // frames, but can still be fenced: a fence that exists only in memory ends with
-// the incarnation, and the leader validates every new incarnation.
+// the load ID, and the leader validates every new load ID.
 func (c *Copy) CompleteWork(work DiskWork, succeeded bool) []Message {
 	c.writing = false
 	if succeeded {
@@ -185,7 +185,7 @@ func (c *Copy) answerFenceRequests() []Message {
 func (c *Copy) buildReply(request Message, kind Kind, flags Flags) Message {
 	flags |= FlagPresent.When(c.present) | FlagFenced.When(c.metadata.Fenced) | FlagVerified.When(c.verified)
 	reply := request.NewReply(kind, flags)
-	reply.Incarnation, reply.Start, reply.Offset, reply.Synced = c.incarnation, c.start, c.end, c.synced
+	reply.LoadID, reply.Start, reply.Offset, reply.Synced = c.loadID, c.start, c.end, c.synced
 	if kind == KindState {
 		reply.Proofs = c.metadata.Proofs
 	}

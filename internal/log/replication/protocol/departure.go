@@ -8,7 +8,7 @@ import "slices"
 // backfillTicks is how long a leaving member stays for the backfill of its replacement.
 const backfillTicks = SuspectTicks
 
-func (p *peer) isResponsive() bool { return p.incarnation != 0 && p.stallTicks < replyTicks }
+func (p *peer) isResponsive() bool { return p.loadID != 0 && p.stallTicks < replyTicks }
 
 func (l *Leader) isLeavingMember(p *peer) bool { return l.isHealthyMember(p) && p.isLeaving }
 

@@ -30,7 +30,7 @@ func AppendMessage(buffer []byte, message Message) []byte {
 	return appendEnvelope(buffer, messageMagic, func(body []byte) []byte {
 		flags := message.Flags | flagTime.When(message.Time != 0)
 		body = chain.AppendUvarints(body, uint64(message.Kind), uint64(flags), message.Request, message.Round,
-			message.Incarnation, message.Start, message.Offset, message.Synced)
+			message.LoadID, message.Start, message.Offset, message.Synced)
 		body = chain.AppendString(chain.AppendString(body, message.From), message.To)
 		body = appendProofs(appendLogID(body, message.Log), message.Proofs)
 		if message.Time != 0 {
@@ -52,7 +52,7 @@ func ReadMessage(reader io.Reader) (Message, error) {
 	}
 	message := Message{
 		Kind: Kind(kind), Flags: Flags(decoder.ReadUvarint32()), Request: decoder.ReadUvarint(), Round: decoder.ReadUvarint(),
-		Incarnation: decoder.ReadUvarint(), Start: decoder.ReadUvarint(), Offset: decoder.ReadUvarint(), Synced: decoder.ReadUvarint(),
+		LoadID: decoder.ReadUvarint(), Start: decoder.ReadUvarint(), Offset: decoder.ReadUvarint(), Synced: decoder.ReadUvarint(),
 		From: decoder.ReadString(), To: decoder.ReadString(), Log: readLogID(decoder), Proofs: readProofs(decoder),
 	}
 	if message.Has(flagTime) {

@@ -14,7 +14,7 @@ import (
 var (
 	testLog     = LogID{Stream: chain.StreamID{Node: "o", Number: 1}, Epoch: 2}
 	testMessage = Message{
-		Kind: KindAppend, Flags: FlagGap, From: "o", To: "a", Log: testLog, Request: 3, Round: 4, Incarnation: 5,
+		Kind: KindAppend, Flags: FlagGap, From: "o", To: "a", Log: testLog, Request: 3, Round: 4, LoadID: 5,
 		Start: 6, Offset: 7, Synced: 8, Proofs: Proofs{{"a", 300}}, Frames: []byte("frames"),
 	}
 	testMetadata = Metadata{Log: testLog, Base: 9, Fenced: true, Proofs: Proofs{{"a", 300}}}

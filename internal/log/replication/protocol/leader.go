@@ -17,16 +17,16 @@ type LeaderOptions struct {
 
 // peer is the leader's view of a member, or of a learner that is backfilled to become one.
 type peer struct {
-	node        string
-	incarnation uint64
-	// firstRound is the first round that started after incarnation was seen.
+	node   string
+	loadID uint64
+	// firstRound is the first round that started after loadID was seen.
 	firstRound uint64
-	// validated is true once incarnation is known not to have lost a fence that a recovery relies on.
+	// validated is true once the copy with loadID is known not to have lost a fence that a recovery relies on.
 	validated bool
 	present   bool
 
 	next, synced uint64
-	proven       uint64 // The highest synced of all incarnations.
+	proven       uint64 // The highest synced of all loads.
 
 	sentRound, answeredRound, rewindRound uint64
 	// answerNumber orders the peers that have the same answeredRound.
@@ -41,7 +41,7 @@ type peer struct {
 	isFull bool
 
 	isLeaving    bool
-	leavingTicks int // Ticks since this incarnation set FlagLeaving.
+	leavingTicks int // Ticks since the copy with loadID set FlagLeaving.
 }
 
 // Leader is the owner's side of one log. It decides which offset is durable.
@@ -127,7 +127,7 @@ func (l *Leader) IsAppendDue(node string) bool {
 }
 
 func (l *Leader) canSendFrames(p *peer) bool {
-	return p.incarnation != 0 && max(p.next, l.released) < min(l.end, p.synced+l.options.WindowBytes) && !l.isSpared(p)
+	return p.loadID != 0 && max(p.next, l.released) < min(l.end, p.synced+l.options.WindowBytes) && !l.isSpared(p)
 }
 
 // PrepareAppend returns the next message for node, if one is due. If withFrames is true, the
@@ -141,7 +141,7 @@ func (l *Leader) PrepareAppend(node string) (message Message, withFrames, due bo
 	p.sentRound = l.selectRound(p)
 	return Message{
 		Kind: KindAppend, From: l.options.Log.Stream.Node, To: node, Log: l.options.Log,
-		Request: l.options.Request, Round: p.sentRound, Incarnation: p.incarnation,
+		Request: l.options.Request, Round: p.sentRound, LoadID: p.loadID,
 		Start: l.released, Offset: p.next, Proofs: l.ListProofs(),
 	}, l.canSendFrames(p), true
 }
@@ -150,7 +150,7 @@ func (l *Leader) PrepareAppend(node string) (message Message, withFrames, due bo
 func (l *Leader) RecordSent(message Message) {
 	end := message.Offset + uint64(len(message.Frames))
 	l.RecordAppended(end)
-	if p := l.findPeer(message.To); p != nil && p.incarnation == message.Incarnation && p.next == message.Offset {
+	if p := l.findPeer(message.To); p != nil && p.loadID == message.LoadID && p.next == message.Offset {
 		p.next = end
 	}
 }
@@ -167,10 +167,10 @@ func (l *Leader) ReceiveStatus(status Message) {
 	if l.stopped || p == nil || status.Round < p.firstRound || status.Offset > l.end {
 		return
 	}
-	if status.Incarnation != p.incarnation {
+	if status.LoadID != p.loadID {
 		l.addWideRound()
 		*p = peer{
-			node: p.node, incarnation: status.Incarnation, firstRound: l.round, next: status.Offset,
+			node: p.node, loadID: status.LoadID, firstRound: l.round, next: status.Offset,
 			proven: p.proven, target: l.end, lagTicks: p.lagTicks, stallTicks: p.stallTicks,
 		}
 	}
@@ -206,7 +206,7 @@ func (l *Leader) ReceiveStateRequest(request Message) Message {
 	// Until Open, another process with this node's id may be the one that has opened the epoch.
 	reply := request.NewReply(KindState, FlagPresent|FlagVerified.When(l.opened)|FlagFenced.When(l.stopped)|FlagAlive.When(alive))
 	reply.Flags |= FlagReleased.When(l.isReleased(request.From))
-	reply.Incarnation, reply.Start, reply.Synced, reply.Proofs = l.options.Request, l.released, l.synced, l.ListProofs()
+	reply.LoadID, reply.Start, reply.Synced, reply.Proofs = l.options.Request, l.released, l.synced, l.ListProofs()
 	return reply
 }
 
@@ -221,11 +221,11 @@ func (l *Leader) advance() {
 	l.durable = max(l.durable, min(l.synced, l.findQuorumValue(getSynced)))
 }
 
-// validatePeers accepts the incarnations seen before round started. The caller
+// validatePeers accepts the load IDs seen before round started. The caller
 // knows that no recovery had fenced all members by then.
 func (l *Leader) validatePeers(round uint64) {
 	for _, p := range l.peers {
-		if p.incarnation != 0 && p.firstRound <= round {
+		if p.loadID != 0 && p.firstRound <= round {
 			p.validated = true
 		}
 	}

@@ -131,7 +131,7 @@ func (l *Leader) UpdateLearners(candidates []string) {
 		if !l.isLearner(p) {
 			return false
 		}
-		stalled := p.stallTicks >= replaceTicks || p.incarnation == 0 && p.stallTicks >= replyTicks
+		stalled := p.stallTicks >= replaceTicks || p.loadID == 0 && p.stallTicks >= replyTicks
 		if (stalled || p.leavingTicks >= replyTicks) && spareCount > 0 {
 			spareCount--
 			l.droppedAt[p.node] = l.tickCount
@@ -150,7 +150,7 @@ func (l *Leader) UpdateLearners(candidates []string) {
 
 // SelectInitialMembers returns the peers that hold an empty copy, once there are ReplicaCount
 // of them, or at least one after half a suspect timeout. The epoch must not be open in the index
-// yet: no fence exists then, so these incarnations are valid.
+// yet: no fence exists then, so these load IDs are valid.
 func (l *Leader) SelectInitialMembers() ([]string, bool) {
 	nodes := l.selectNodes(func(p *peer) bool { return p.present })
 	if len(nodes) < l.options.ReplicaCount && (len(nodes) == 0 || l.tickCount < 2*replyTicks) {
@@ -211,7 +211,7 @@ func (l *Leader) CompleteProposal(succeeded bool) {
 // while no member confirms rounds or a member is to be removed. CompleteIndexRead must follow.
 func (l *Leader) TakeIndexRead() (round uint64, due bool) {
 	timeoutTicks := SuspectTicks
-	if slices.ContainsFunc(l.peers, func(p *peer) bool { return p.incarnation != 0 && !p.validated }) {
+	if slices.ContainsFunc(l.peers, func(p *peer) bool { return p.loadID != 0 && !p.validated }) {
 		timeoutTicks = 2
 	}
 	isNeeded := l.unconfirmedTicks >= timeoutTicks || l.proposal == nil && l.canRemoveMember()

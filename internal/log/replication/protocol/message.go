@@ -70,8 +70,8 @@ type Message struct {
 	Log      LogID
 	// Request identifies the requesting state machine and Round orders its requests. Replies echo both.
 	Request, Round uint64
-	// Incarnation is a nonzero random number that changes whenever the copy is loaded from disk.
-	Incarnation uint64
+	// LoadID is a nonzero random number that changes whenever the copy is loaded from disk.
+	LoadID uint64
 	// Start is the lowest offset that a copy needs (KindAppend) or holds (KindState).
 	// In a KindFrames without frames, it is the next offset that the copy holds, or zero.
 	Start uint64

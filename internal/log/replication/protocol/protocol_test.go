@@ -43,20 +43,20 @@ func TestAssessDecidesQuorum(t *testing.T) {
 	}
 }
 
-func TestRecoveryRepeatsFencesUntilIncarnationsAreStable(t *testing.T) {
+func TestRecoveryRepeatsFencesUntilLoadIDsAreStable(t *testing.T) {
 	recovery := NewRecovery(LogRecord{Log: testLog, Members: []string{"a", "b"}}, "a", 1)
-	answerFences := func(incarnation uint64) (Assessment, bool) {
+	answerFences := func(loadID uint64) (Assessment, bool) {
 		for _, fence := range recovery.Tick() {
 			if fence.To != testLog.Stream.Node {
 				state := fence.NewReply(KindState, FlagPresent|FlagFenced|FlagVerified)
-				state.Incarnation, state.Synced = incarnation, 5*incarnation
+				state.LoadID, state.Synced = loadID, 5*loadID
 				recovery.ReceiveState(state)
 			}
 		}
 		return recovery.Result()
 	}
-	for incarnation := uint64(1); incarnation <= 4; incarnation++ {
-		_, done := answerFences(incarnation)
+	for loadID := uint64(1); loadID <= 4; loadID++ {
+		_, done := answerFences(loadID)
 		require.False(t, done)
 	}
 	answerFences(4)
@@ -69,7 +69,7 @@ func TestUnknownProposalOutcomeNeedsBothMemberSets(t *testing.T) {
 	leader := NewLeader(LeaderOptions{Log: testLog, Request: 1, ReplicaCount: 1, WindowBytes: 100})
 	acknowledgeOffset := func(node string, offset uint64) {
 		leader.RecordSynced(offset)
-		leader.ReceiveStatus(Message{From: node, Flags: FlagPresent, Request: 1, Round: leader.StartRound(), Incarnation: 1, Offset: offset, Synced: offset})
+		leader.ReceiveStatus(Message{From: node, Flags: FlagPresent, Request: 1, Round: leader.StartRound(), LoadID: 1, Offset: offset, Synced: offset})
 		leader.CompleteIndexRead(leader.StartRound(), EpochOpen)
 	}
 	leader.Open([]string{"a"})
@@ -96,7 +96,7 @@ func TestStalledMemberIsRemovedOnlyAfterTheStoreAnswers(t *testing.T) {
 	leader.Open([]string{"a", "b"})
 	for range removeTicks {
 		leader.Tick()
-		leader.ReceiveStatus(Message{From: "a", Flags: FlagPresent, Request: 1, Round: leader.StartRound(), Incarnation: 1})
+		leader.ReceiveStatus(Message{From: "a", Flags: FlagPresent, Request: 1, Round: leader.StartRound(), LoadID: 1})
 	}
 	leader.CompleteIndexRead(leader.StartRound(), EpochUnknown)
 	proposal, _ := leader.TakeProposal()

@@ -36,7 +36,7 @@ type CopyReport struct {
 	// ProvenOffset is the highest offset that the store or a peer shows the copy once held.
 	ProvenOffset uint64
 	// Verified is true if the copy would be behind after a rollback: it is the leader's, or
-	// the leader has told this incarnation how far its earlier incarnations got.
+	// the leader has told this load of the copy how far its earlier loads got.
 	Verified bool
 }
 

@@ -7,7 +7,7 @@ const recoveryTicks = 2 * SuspectTicks
 
 // Recovery fences the copies of a log whose index state is recovering, and finds its end.
 //
-// A quorum must reply in two consecutive rounds with the same incarnations.
+// A quorum must reply in two consecutive rounds with the same load IDs.
 // Its copies were then all fenced at one instant, after which no member can
 // confirm the round that would validate a copy that lost its fence.
 type Recovery struct {
@@ -62,7 +62,7 @@ func (r *Recovery) evaluateRound() {
 	stable := maps.Clone(r.current)
 	maps.DeleteFunc(stable, func(node string, state Message) bool {
 		previous, replied := r.previous[node]
-		return !replied || previous.Incarnation != state.Incarnation
+		return !replied || previous.LoadID != state.LoadID
 	})
 	// A copy that replied only in an earlier round still contributes its tail.
 	known := map[string]Message{}

@@ -31,7 +31,7 @@ func (f roundFixture) takeMessages(nodes ...string) (messages []Message) {
 func (f roundFixture) answerMessages(messages ...Message) {
 	for _, message := range messages {
 		status := message.NewReply(KindStatus, FlagPresent)
-		status.Incarnation = 1
+		status.LoadID = 1
 		f.ReceiveStatus(status)
 	}
 }

@@ -33,7 +33,7 @@ const (
 	NoDefect          Defect = iota
 	RemovedFence             // A replica answers a fence without applying it, and ignores the seal.
 	SkippedFsync             // A replica acknowledges frames without an fsync.
-	SkippedValidation        // The leader accepts every new incarnation of a copy.
+	SkippedValidation        // The leader accepts every new load ID of a copy.
 	TrustedDisk              // A recovery assumes that no copy was rolled back.
 )
 

@@ -28,7 +28,7 @@ func TestLongInstructionsOfManyTenantsUseNoMoreThanTheCores(t *testing.T) {
 	}
 	var violation error
 	for ; violation == nil && ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
-		if count := engine.CountUnyieldingStatements(); count > coreCount {
+		if count := engine.CountNonPreemptibleStatements(); count > coreCount {
 			violation = fmt.Errorf("%d statements compute without yielding on %d cores", count, coreCount)
 		}
 	}

@@ -60,32 +60,32 @@ type packDeadline struct {
 }
 
 // addTimes follows the scan. It states the uncertain ranges in the directory of next.
-func (c *cutter) addTimes(ctx context.Context, next *pendingPack) error {
-	recorder := c.publisher.options.TimeRecorder
+func (b *packBuilder) addTimes(ctx context.Context, next *pendingPack) error {
+	recorder := b.publisher.options.TimeRecorder
 	if recorder == nil {
 		return nil
 	}
 	// The time is read first, because a later correction of it has ranges.
 	moment := recorder.ReadMoment()
-	if c.publisher.mayUseDeadline() && recorder.BoundError() == (clock.ErrorBound{}) && len(recorder.ListUnstored()) == 0 {
+	if b.publisher.mayUseDeadline() && recorder.BoundError() == (clock.ErrorBound{}) && len(recorder.ListUnstored()) == 0 {
 		next.deadline = &packDeadline{
 			getDeadline: moment.NewDeadline(), cutTime: time.Now(),
-			previous: c.check.last, verdict: &timeVerdict{settled: make(chan struct{})},
+			previous: b.check.last, verdict: &timeVerdict{settled: make(chan struct{})},
 		}
-		return c.publisher.stateRanges(ctx, next, 0, nil)
+		return b.publisher.stateRanges(ctx, next, 0, nil)
 	}
-	if !contextutil.WaitForEvent(ctx, c.check.last.settled) {
+	if !contextutil.WaitForEvent(ctx, b.check.last.settled) {
 		return ctx.Err()
 	}
-	hasNewEntries := c.scannedOffset.Load() > c.check.offset
+	hasNewEntries := b.scannedOffset.Load() > b.check.offset
 	if hasNewEntries {
-		c.check.offset, c.check.startTime = c.log.End(), time.Now()
+		b.check.offset, b.check.startTime = b.log.End(), time.Now()
 	}
 	if hasNewEntries || recorder.HasUncheckedStep() {
-		recorder.ReadStoreClock(ctx, c.writer.id.KeyPrefix()+clockKeyName, time.Now())
+		recorder.ReadStoreClock(ctx, b.writer.id.KeyPrefix()+clockKeyName, time.Now())
 	}
-	checkedTime, err := c.publisher.addCheckedTimes(ctx, next, c.check.startTime, c.check.last.checkedTime)
-	c.check.last = newSettledVerdict(checkedTime)
+	checkedTime, err := b.publisher.addCheckedTimes(ctx, next, b.check.startTime, b.check.last.checkedTime)
+	b.check.last = newSettledVerdict(checkedTime)
 	return err
 }
 
