@@ -50,3 +50,14 @@ In 60 seeds of the whole-node simulation, tenants became dormant 170 times and w
 A deleted tenant becomes dormant by a move to no node. Its owner compacts the log, reads every object, writes a queue entry, detaches, and commits an ownership epoch without a stream. The files are then retired. A reader takes that manifest for a seal. Only a claim that asks for a dormant tenant ends the state, and a node that has joined its stream for one finishes it.
 
 An entry is a hint. Package `dormancy` compares its digest with a listing of the tenant's objects, and reads the manifest if they differ or a verification is due. It expires nothing itself. At a tenant's scrub time it writes a lost entry again. The nodes that have not failed over each take a contiguous range of the 4,096 shards, and repeat the previous audit period of a shard that is new to them.
+
+## Audits and expiry in detail
+
+A deleted tenant becomes **dormant** after `dormant_after` without a request, once its owner has read its whole backup. It then has no owner, memory or local file. It stays loaded while a fork depends on it, while it has recorded damage or garbage, and in the last two audit periods of its retention. Any request for it gives it an owner again, which adds a few store round trips. Listings, `restore --store` and the reuse of its name do not. A mirror restores it by txid, and by timestamps up to the start of its dormancy.
+
+| Event | Result |
+|-|-|
+| Audit | Two listings for each node cover its tenants. A tenant whose objects have changed is read. |
+| Damage to an object or name copy | The tenant gets an owner, which records it and alerts. Only `store repair` brings a lost object back. |
+| Damage to the manifest | `BilberryVerificationFailed` fires. One copy is rewritten from the other, or both from the witness. If that is lost or outdated too, each audit logs the tenant's id. |
+| Its retention ends | It gets an owner within `verify_interval`/288 (5 minutes), which expires it. Its older points stay in the store until it has an owner. |

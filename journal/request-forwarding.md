@@ -62,3 +62,11 @@ Revocation is in the manifest, which only the owner holds in memory. Checking it
 | Fleet summary, 400 in-process nodes and 20,000 tenants | 38 to 44 ms |
 
 Forwarding costs about one more HTTP round trip. The token cache saves 8 µs on each of the two nodes, a few percent of a request.
+
+## Rules in detail
+
+A create, import or fork goes to the node that placement chooses. If that node is down or has begun to drain, up to four others are tried.
+
+Forwarded requests have no fixed timeout; the entry node probes the owner while they wait. It sends a request only to a node that has answered within `suspect_timeout`, and otherwise probes it first. It abandons waiting requests once probes have gone unanswered for `suspect_timeout` plus `failover_timeout` (at most a minute). An upload or download that makes no progress for a minute is ended.
+
+Poll that path on any node, with the admin token or the token that started the call, while that is valid. A token gets a finished operation only if its tenant's owner or the store is reachable. `?wait=10s` returns as soon as the operation ends. It has `state` (`running`, `succeeded` or `failed`), `phase`, `completed_bytes`, `total_bytes`, and finally `result` or `error`. A node keeps its last 4,096 finished operations, until it restarts; a tenant with over 1,024 of them loses its own first.

@@ -41,3 +41,15 @@ Three nodes on one 32-core machine, profile `s3`, one run each, with other work 
 
 - The first base of a new fork was opened through the source's manifest. A fork that stayed open until that point expired could not plan again. It now reads through a manifest of its own.
 - `sync.OnceValues` held a mutex across a store request, which stops simulated time. Every whole-node test hung.
+
+## Rules in detail
+
+At `expires_at` the owner deletes the fork. Its backup stays restorable for its retention. An administrator who undeletes an expiring fork makes it permanent, with the retention that a permanent fork would have inherited, or that `set-retention` gave it. Past `expires_at`, a live fork refuses a restore or reset with `conflict`.
+
+A permanent fork that is deleted before it is hydrated becomes shared, unless its source has 1,000 pins. If it is undeleted, it takes its snapshot then.
+
+A shared fork takes its own snapshot, and keeps its expiry, after `tenant snapshot`, after damage, or once its history costs more to replay than a snapshot. An in-place restore or a reset leaves it shared. That takes disk space for the whole database, and as much again while its base is copied. If the database does not fit, the call gives `backlog_full`. Either snapshot is retried until you free space or move the fork. A base that waits for space blocks no later snapshot.
+
+The source's manifest has a **pin** for each fork that depends on it. Its history expires as usual. When a pinned generation expires, or the whole deleted source does, the source keeps only the snapshot and segments that its shared forks read. Its owner removes each pin within an hour after the fork has its own snapshot or its backup has expired. If a fork's manifest is lost, its pin stays for the retention of a permanent fork, so that the manifest can be put back. If a fork's base is lost with an archive or a pack, the source keeps its history from there on until that object returns or the pin ends.
+
+The source verifies shared objects once for all forks, on its schedule and in its `verify`. A shared fork's scheduled verification reads its own objects and pages that it has changed; `bilberry verify` restores its oldest and latest points whole. A fork that meets damage to a shared object reports it to the tenant that owns the object, which informs its other affected forks. Each is unprotected until it has restored its whole base. If damage leaves no path to a fork's point, the source notifies the fork at every audit, also after its own history has expired. The fork is repaired from its live database if this has every page. Otherwise it shows as unprotected and lists what is lost.

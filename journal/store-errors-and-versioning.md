@@ -48,3 +48,11 @@ Deleted packs outweigh the overwritten index by three orders of magnitude, so wr
 An age limit of one day still leaves 17,280 versions of an index key, and an earlier trial saw MinIO's PUT slow from 8 to 47 ms at 2,520. MinIO therefore also needs a count limit, in a rule of its own: in one rule a version must exceed both. With the documented rules and the fastest scanner setting, 60 versions fell to 11 within the test's 6 s. The age limit and the removal of delete markers need a day and were not observed.
 
 `doctor` detects versioning by the version id of its probe, so it notices a versioned bucket under the earlier policy too.
+
+## Rules in detail
+
+A URL that could select another store than the intended one is refused: one with credentials, `#`, a second or missing `?`, `&amp;`, a placeholder such as `${NAME}`, an unknown or repeated parameter, `//` or `..` in the prefix, or an endpoint that ends with the bucket's name. Percent escapes are decoded, so `team%231` is the prefix `team#1`, and `%24%7BX%7D` is `${X}`.
+
+`bilberry doctor` fails if a versioned or suspended bucket lacks these limits or its rules are unreadable. On any bucket whose rules it can read, it fails if one expires or archives current objects, or moves them to a class that bills retrievals. Intelligent-Tiering without its archive tiers is safe. A default Object Lock retention keeps versions that no rule can remove; `doctor` fails on it if it has `s3:GetObjectRetention`.
+
+With `aws:kms` on S3, set `BucketKeyEnabled` in the bucket's default encryption. Otherwise each read and write is also a billed KMS request, which counts against the account's KMS quota. `bilberry doctor` fails without it, unless the bucket uses DSSE-KMS. It also fails on `store_encryption: aws:kms` without `store_kms_key_id`, which selects the key `aws/s3` and not the bucket's.

@@ -49,3 +49,31 @@ With retries and hedges, a duplicate of an unconditional PUT can arrive after th
 ## Corrupt object or corrupt read
 
 Declaring damage starts a repair and can mark history as lost, so one bad read is not enough. Stored damage repeats exactly and corruption in transit does not. The same invalid bytes three times are `object_corrupt`. Twelve invalid reads without that are `unavailable`.
+
+## Rules in detail
+
+| Situation | Behaviour |
+|-|-|
+| Whatever the AWS SDK retries or counts as throttling; also any network error, a damaged body, a listing without `IsTruncated`, 408, 409, or 5xx other than 501 | Retried with jittered backoff from 10 to 250 ms |
+| Expired credentials | The AWS chain, credentials file included, is read again, at most once a second, and the request is retried. An unknown access key is retried only if that yields another. A request to a credential service times out after 5 s. |
+| The machine's clock is wrong | The request is retried, signed with the time of the store's `Date` header. TLS certificates are still checked against the machine's clock. |
+| Wrong region or untrusted certificate | Fails at once |
+| Any other 403, or an absent bucket | Fails at once, unless it affects only one object |
+| Some keys of a batch are not deleted | Only those are sent again |
+| `bilberry restore` reads a database below 64 MiB | It uses six connections, until a read has waited 300 ms for one |
+| Small read not complete after 150 ms | A second request runs beside the first |
+| No byte transferred for 0.4 s (small reads, packs, registers) or 2 s (bulk transfers) | Another request runs beside it, at most 4 at a time. Uploads get 1 s more per MB, up to about 4 s. |
+| A read fails or stalls halfway | The next request starts at the first missing byte, and must have the same ETag |
+| A bulk transfer resumes after a pause | Requests beside it that are not ahead are cancelled. Later pauses get twice that time more, up to 14 s, also before the timeout. |
+| No progress for 15 s | The call fails with `unavailable`. A transfer that progresses has no deadline. |
+| Every request is slow | These delays grow to three times the mean latency, and a write's hedge to 1.5 times. A client has at most 128 range reads in flight, or four for each endpoint. |
+| Requests fail or stall for 1.5 s with no success | The store shows as unhealthy |
+
+A node has one budget of 64 tokens, which refills at 5 a second. Each retry, hedge and control round takes a token, or up to four for a body of several MiB. Reads, bulk writes, latency-critical writes and control rounds take turns when tokens are scarce. A connection attempt ends with its request.
+
+| Observation | Result |
+|-|-|
+| A request that took a token succeeds promptly | It returns 8 tokens, so waiting requests resume within a second of the end of an outage |
+| Any other success | It returns a quarter of a token |
+| Answers or new connections are slow | The budget refills once per two round trips, down to one token in 8 s, and holds fewer tokens |
+| A call times out | The number of calls that may start without a token halves, down to one. Each success raises it again. |

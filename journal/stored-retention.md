@@ -26,3 +26,13 @@ What remains: a young tenant of a cluster with more than 720 h gets only 720 h i
 ## Unknown fields
 
 Preserving them would let an old node expire or collect objects that a new field protects. So a record with one is read and never rewritten, and its tenant runs no job. The cost is that a later release must write a new field only once every node knows it.
+
+## Tenants of release 0.1
+
+Release 0.1 stored no retention. For a manifest without one, the owner stores a period that is at least its own setting:
+
+| The tenant's history | Stored retention |
+|-|-|
+| Has begun to expire | At least the age of its oldest retained point |
+| Has not begun to expire | At least 720 h |
+| Has not begun to expire, although it was verified at a greater age than both of those | None. Nothing expires until `set-retention`, or an owner with a long enough setting. |

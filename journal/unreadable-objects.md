@@ -28,3 +28,18 @@ Wrong guess: control requests can share the retry budget, since each success rep
 ## A verdict can still be wrong
 
 A store can lose part of its data servers for a minute, and an archived object can be restored. So the error differs by caller. Reads of referenced, immutable objects report damage, whose consequence is another restore path and a new generation. `GetValidated`, whose callers replace invalid objects, keeps `unavailable`, and they must handle `ErrUnreadable` explicitly. A register overwrites an unreadable copy only from a valid one that it read after taking the unreadable copy's ETag, so it cannot roll back a committed change.
+
+## Rules in detail
+
+MinIO and SeaweedFS answer every read of an object that is damaged on their disks with a 5xx or a truncated body. To tell that from an outage, the client follows each repeated failure of a read with a control round of two requests: one for an absent key next to the failing one, and one for an object that it read or wrote recently, or else finds in a listing. After a GET it also reads the first missing byte alone.
+
+| Observation | Result |
+|-|-|
+| The read, also of that byte, fails for at least 3 s, and 16 control rounds pass; each failed round adds two | The object is unreadable. This takes about 4 s, and under 1 s when repeated within a minute. |
+| `InvalidObjectState` (archived) | The object is unreadable at once |
+| Control rounds fail too, or the store has no other object | An outage or throttling: `unavailable` |
+| That byte is readable, as behind a proxy that cuts or withholds large responses | The read continues in smaller ranges, until it is complete or reaches an unreadable byte. If 128 responses bring less than 64 KiB, it fails with `unavailable` and the key. |
+| That byte is readable, and a body stalls on an open connection | A slow link: `unavailable` if it times out |
+| 429, any throttling code from S3 itself, one other than 503 `SlowDown` from another store, expired credentials or a skewed clock | Never counts against the object: `unavailable` |
+
+If MinIO's metadata of an object is corrupt, it refuses conditional writes and deletion of that key. Only then does Bilberry send a PUT without a condition, to replace a register copy or to empty an object that is due for deletion.
