@@ -57,3 +57,7 @@ The same runs had two scenarios that never reach the queue. `Transfers/downloads
 - Waiting requests have no session, so rebalancing [counts them separately](bugs/t20-queue-hides-an-overloading-tenant.md).
 
 **Wrong guess.** The queue was expected to reach 85% in `bench throughput`, because that generator has at most 10,000 requests unanswered. But a node with 20,000 descriptors lets requests hold about 6,250 connections, so the generator never has to wait.
+
+## Rules in detail
+
+Of `max_requests`: Concurrent SQL requests on a node, forwarded ones included. Above 32 for each core, and while the cores have a backlog, those of tenants with an equal share or more first wait their turn. They are refused after 2 s, or if this many, or a third of the connections, are waiting. Read-only tokens cannot use the last eighth.

@@ -30,3 +30,17 @@ HS256 needs 32 bytes; 16 were accepted. Refusing every short key would invalidat
 - It drops an unknown tag, so `!secret name` made `name` the secret.
 - `s3://bucket/p&endpoint=…`, without `?`, was a valid prefix on the default endpoint.
 - 52 mechanical variants of two sample files (encodings, line endings, pasted characters) gave no silent misread after the change. Two kinds were refused without their cause, Markdown fences and no-break spaces; the message now names them.
+
+## Rules in detail
+
+| Refused | Write instead |
+|-|-|
+| `${NAME}`, `$NAME`, `$(command)`, `{{ name }}`, `<name>`, a YAML tag such as `!secret` | The value itself. A password may still contain `$`, and an existing directory may have any name. |
+| A path that starts with `~` | An absolute path |
+| A relative path in the file, unless the file is in the working directory or the path exists only there | An absolute path |
+| As a secret: example text such as `REPLACE`, a path, or a reference such as `vault:…` | The secret itself, or its path in `BILBERRY_<KEY>_FILE` |
+| Quotation marks that are part of the value, line breaks, invisible characters | The value without them. White space around a single value is removed. |
+| An unquoted value that continues on the next line, or a path, URL or secret that starts with `&word ` or is followed by ` #text` | One line, in quotes; or `# text` for a comment |
+| A URL with credentials, a fragment or an invalid port | See also the store URL |
+
+A secret or id that looks like a number, a date or `true` is read as the text that was typed.

@@ -15,3 +15,7 @@ Verification trusted the mutable records more than the data that they describe. 
 | An audit, and compacting each tail from the log | Chosen: one upload, and a scrub only where damage shows |
 
 These were reasoned, not measured. The suspension is a counter, because a check that began before the loss must not end it. Our first version missed nodes without tenants: they write no packs, so they never noticed that their own record was gone. Every node now reads its index once a minute.
+
+## An emptied bucket in detail
+
+A busy node notices within 5 s, and an idle one within a minute, or at an earlier health check. Its tenants show as unprotected, `sync` waits, and `/healthz` names the problem. The node then writes its records and a snapshot of each tenant again. Earlier points are listed as lost. Only a mirror has the dormant tenants. A deletion may reach a tenant later, so the node keeps auditing them: every 5 s at first, and then at an eighth of the time since it last found damage. For 10 minutes, creations and unknown or deleted names give `unavailable` while a node that may have such a tenant does not answer. A node that was paused during the deletion rebuilds once all others have answered. Run `bilberry node remove` for one that is gone for good. It may have taken the paused node's tenants, so they continue after a gap in their txids, without its commits and revocations. One that was moving to it stays down with its files.

@@ -18,3 +18,9 @@ A token lists its ancestors as a signed claim, so no stored format changes, and 
 - **Limit:** 16 ancestors keep a token with the longest names under 7 KiB, below the usual 8 KiB of a proxy's header.
 - **Tokens of 0.4** have no such claim. They cannot be told from those of an administrator, and the epoch of their creator was never recorded, so they are still revoked separately.
 - The lease uses the monotonic clock. A machine that is paused with its clock can use the rest of a lease, under 0.5 s, after it resumes.
+
+## Rules in detail
+
+The entry node checks the signature, expiry, tenant name and access before any lookup. An owner token may name one of its forks, so it is routed first, and gets the same answer for an unused name as for another tenant. The owner checks the tenant id and revocation. Revocations are stored in the tenant's manifest, apply from the next request, also to the polls of an operation, and survive moves and restores. Revoking needs the store. `--id` refuses a mistyped id or another tenant's. The 26-character ids of release 0.1 have no checksum, so revoke such a token with `--stdin`. A tenant holds at most 1,000 individual revocations; `--all` clears them.
+
+An owner token that forks receives an owner token for the fork, with the same expiry. Revoking an owner token ends every token that was obtained through it, on forks of forks too, up to a limit of 16 levels. Deleting its tenant does not. A node asks that tenant's owner, or else the store, at most twice a second, so a revocation takes 0.55 s longer to reply. If it reaches neither, such a token gets `unavailable`. Such forks share their source's requests and disk space on each node, but their number has no quota, and `tenant_exists` shows whether a name is taken, so give owner tokens only to callers who may create tenants.
