@@ -69,3 +69,11 @@ Dry runs were first asynchronous, like the calls themselves. Each edit in a dial
 With two of three nodes killed, the survivor reported "0 of 2 log replicas keep up", which a slow replica also causes, and counted its tenants as protected. It now asks its replicas in that state only, and the fleet summary names its tenants as `down`.
 
 A read of history gives up on the store after 15 s. Shortening that for the console would fail reads that a brief fault only delays. The page instead asks `/healthz`, which answers within 0.7 s, and repeats its failed reads once the store is back.
+
+## Rules in detail
+
+An action uses the previewed txid, not the typed time. A fork, restore or revert continues if you leave the page, and the tab shows its progress or receipt when you return. It keeps the receipt of its last change until you sign out, or until another one may have taken effect.
+
+A commit is large from 10 times the median row count of the period's last 200 commits, unless one in 20 of them is as large. The timeline marks the last 200 of each kind.
+
+With 20,000 tenants on 8 local nodes (`make bench-console`), the fleet page took 0.3 s, a search 0.5 s and a tenant's page 0.7 s. The journal has the conditions. With 100,000 commits (`make bench-console-undo`), a filter or a page of a diff took under 1 s, and restoring 300 tenants 19 s.

@@ -65,3 +65,7 @@ The design added about 3,400 lines without tests. It removed only the key table 
 ## Rules in detail
 
 The mirror copies a manifest's objects, then the manifest cut at its compacted position, then its name. It also follows each stream through consecutive slots, never past a seal, and stores the pieces of many packs in one object. A mirrored tenant is its manifest and the pieces that continue that by txid and checksum; a closed time counts only if they reach its head. Packs announce manifest changes, and a listing of the witnesses finds what a crash has dropped. Each write is conditional and follows a check of both cluster records. A recovery or promotion changes a record and then rewrites every manifest, which fences a paused mirror. Recovery gives all tenants to one abandoned stream, from which new nodes claim them as in a failover. `store/layout` lists each kind of object with its copy order and deletion rule.
+
+## Copies by other tools in detail
+
+A copy that another tool has made under load can lack objects, so check it with `--dry-run`, and copy again while a tenant is `damaged`. In such a copy, recovery also reads the packs and replaced segments, and keeps those packs until the retention of their tenants has passed. It checks objects by size, and leaves their content to the new cluster's verification. It refuses a cluster's own bucket, but cannot tell one of release 0.4 or earlier from its copy. A replica that keeps `Last-Modified` looks like the original until you delete its `cluster-anchor.*`.

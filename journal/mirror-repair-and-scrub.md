@@ -34,3 +34,16 @@ A third of the seeds now run mirror processes, with drills. 300 such seeds gave 
 - **Unnoticed damage to old history kept a tenant out of the mirror.** Its first copy failed until the owner's scrub marked the object. A first copy now omits what the latest point does not need, and its own scrub and alert take over.
 
 A first version of the check also restored the tenants of refused imports, which no client has seen, and failed for that.
+
+## Rules in detail
+
+**It copies published commits every 10 s.** An import adds its copy time, and so does a large transaction, for all tenants of its node. After a rollback of the source, a tenant's commits arrive only from its next compaction, and count as lag. A later txid or time gives `not_backed_up`, and so do recent times while the owner's clock is in doubt. Revocations, deletions and new tenants arrive within about 15 s, and a revocation or deletion before any later commit of its node. After a node's crash, or while a node runs 0.4, they can take a minute. An object is deleted `--gc-grace` after the source has replaced or expired it, and at once after a purge.
+
+| Metric at `/metrics` | Meaning |
+|-|-|
+| `bilberry_mirror_lag_seconds` | Age of the oldest published commit or manifest change that the mirror may lack |
+| `bilberry_mirror_outdated_tenants` | Tenants by `state`: `waiting` for another tenant, `failed`, or `source_behind`. The log and `--once` name them. |
+| `bilberry_mirror_branches` | Former states that are kept because the source has lost points |
+| `bilberry_mirror_damaged_objects`, `bilberry_mirror_scrub_delay_seconds` | Objects without an intact copy in either bucket, and the delay of the most overdue scrub |
+
+The process scrubs each tenant's snapshots, segments and archives once in `--scrub-interval`, 7 days by default, and uncompacted commits every 15 minutes. It replaces damaged ones from the original. A tenant's first copy omits damaged old history, which the scrub then reports. `store repair` with the two URLs exchanged does that at once.
