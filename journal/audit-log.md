@@ -71,3 +71,24 @@ Whole statements would put a customer's values in a log that outlasts a purge an
 | `one-server --size-scale 0.1 --duration 20s`: lag, s | 0.574, 0.398, 0.496 | 0.515, 0.545, 0.640 |
 | Backup CPU, µs a transaction | 311, 271, 271 | 516, 511, 462 |
 | Busy commit p99, ms | 410, 10.4, 9.7 | 9.8, 10.8, 9.1 |
+
+## Rules in detail
+
+| Field | Content |
+|-|-|
+| `id`, `time`, `node`, `tenant` | Which, when and where. A fork is recorded under its source. |
+| `action` | The call's `operationId` in `openapi.yaml`, or `import`, `sql` or `past_sql` |
+| `actor`, `client` | `admin`, `staff:ID` or `token:ID`, and the address that the entry node saw |
+| `holder`, `role` | The staff token, if one is involved. `--holder` also matches an `actor`. |
+| `outcome` | `started`, then in a second record `ok` or an error code. A diff, `create_token` and SQL have a second record only if the first may not be durable. |
+| `details` | The request, receipt, ids and `undo_txid`, or the `statements`; never a token |
+
+A SQL record has the distinct statements of a request, whether or not they then succeed. The log outlasts a purge, so it omits arguments and comments, and has `?` for each string and blob. Names and numbers stay; `tenant diff` shows what was written. A request with over 120 KiB of such text is refused. The SQL of `admin_token` is recorded only with `audit_admin_token_sql`. For other tokens, one record covers 10 minutes of reading the same past point or diff.
+
+| Event | Result |
+|-|-|
+| A node is lost with its disk | Its replica uploads the records. With `log_replicas: 0`, the last 5 s are lost. |
+| The store is down | Records wait on both nodes, up to 64 MiB on each, of which tenant and agent tokens get half. Then audited calls get `backlog_full`. |
+| The disk is full | 256 KiB stay allocated, enough for about 100 calls in every 5 s. |
+| The region is lost | The mirror has the records up to about 10 s earlier, and `cluster recover` keeps them. |
+| An object is damaged | A page lists it in `damaged_objects`, and the command fails after printing the rest. |
