@@ -35,24 +35,34 @@ func formatFleetReport(report fleetjob.Report) string {
 	if isRestore {
 		rows[0] = append(rows[0], "UNDO TXID", "DISCARDED COMMITS")
 	}
-	var failures strings.Builder
+	var notes strings.Builder
 	for _, result := range report.Tenants {
 		row := []string{result.Name, string(result.State), "-", "-", "-"}
 		if result.Receipt != nil {
 			row[2] = fmt.Sprint(result.Receipt.Txid)
 		}
 		if result.UndoTxid != nil {
-			row[3], row[4] = fmt.Sprint(*result.UndoTxid), fmt.Sprint(result.DiscardedCommitCount)
+			row[3], row[4] = fmt.Sprint(*result.UndoTxid), formatOptionalCount(result.DiscardedCommitCount)
+		}
+		if result.UnknownCountReason != "" {
+			fmt.Fprintf(&notes, "%s: %s\n", result.Name, result.UnknownCountReason)
 		}
 		if rows = append(rows, row[:len(rows[0])]); result.Error != nil {
-			fmt.Fprintf(&failures, "%s: %s\n", result.Name, result.Error)
+			fmt.Fprintf(&notes, "%s: %s\n", result.Name, result.Error)
 		}
 	}
-	text := formatTable(rows) + failures.String() + summarizeFleetReport(report) + "\n"
+	text := formatTable(rows) + notes.String() + summarizeFleetReport(report) + "\n"
 	if report.Journal != "" && !report.DryRun && !report.IsUndo {
 		text += fmt.Sprintf("Undo with: bilberry fleet undo --journal %s --force\n", quoteShellWord(report.Journal))
 	}
 	return text
+}
+
+func formatOptionalCount(count *uint64) string {
+	if count == nil {
+		return "unknown"
+	}
+	return fmt.Sprint(*count)
 }
 
 // quoteShellWord returns word as a POSIX shell reads it back.
@@ -81,7 +91,7 @@ func summarizeFleetReport(report fleetjob.Report) string {
 		}
 	}
 	if report.Kind == fleetjob.KindRestore {
-		text += fmt.Sprintf(". Discarded commits in total: %d", report.DiscardedCommitCount)
+		text += ". Discarded commits in total: " + formatOptionalCount(report.DiscardedCommitCount)
 	}
 	return text + "."
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -32,14 +33,15 @@ To restore into a file without a cluster, use "bilberry restore".`,
 // replacementPreview is the result of a dry run.
 type replacementPreview struct {
 	adminapi.Receipt
-	DiscardedCommitCount *uint64 `json:"discarded_commit_count"`
+	adminapi.DiscardedCommits
 }
 
-func formatDiscardedCount(count *uint64) string {
-	if count == nil {
-		return "every later commit; the tenant's node runs an earlier release, which does not count them"
+func formatDiscardedCount(discarded adminapi.DiscardedCommits) string {
+	if discarded.DiscardedCommitCount == nil {
+		reason := cmp.Or(discarded.UnknownCountReason, "the tenant's node runs an earlier release, which does not count them")
+		return "every later commit (their number is unknown: " + reason + ")"
 	}
-	return formatCount(int(*count), "commit")
+	return formatCount(int(*discarded.DiscardedCommitCount), "commit")
 }
 
 // bindReplacement makes command replace the live database of its tenant, through send.
@@ -58,7 +60,7 @@ func bindReplacement(
 		}
 		request := adminapi.RestoreRequest{Point: adminapi.NewPoint(point), DryRun: *dryRun || !*force}
 		result, err := send(cluster, ctx, name, request)
-		receipt, discarded := formatReceipt(result.Receipt), formatDiscardedCount(result.DiscardedCommitCount)
+		receipt, discarded := formatReceipt(result.Receipt), formatDiscardedCount(result.DiscardedCommits)
 		if !request.DryRun {
 			return newOutput(result, "%s %s.\nReceipt: %s\nDiscarded: %s\nUndo with: bilberry tenant restore %[2]s --txid %[5]d --force\n",
 				pastVerb, result.Name, receipt, discarded, result.UndoTxid), err
@@ -66,7 +68,7 @@ func bindReplacement(
 		if err == nil && !*dryRun {
 			err = newUsageError("this replaces the live database of %s with %s, and discards %s; pass --force to %s it", name, receipt, discarded, verb)
 		}
-		preview := replacementPreview{result.Receipt, result.DiscardedCommitCount}
+		preview := replacementPreview{result.Receipt, result.DiscardedCommits}
 		return newOutput(preview, "Would %s %s to %s\nWould discard: %s\n", verb, name, receipt, discarded), err
 	})
 }

@@ -134,13 +134,13 @@ func TestFleetRestoreAndUndoCountCommitsAndSurviveLostReplies(t *testing.T) {
 	s.writeFile("names.txt", []byte("\ufeff"+strings.Join(fleetNames, "\r\n")+"\r\n\r\n"))
 	arguments := []string{"fleet", "restore", "--names", "names.txt", "--mark", "v1", "--journal", "restore.journal"}
 	s.requireFailure(2, "Would restore 3 tenants. Discarded commits in total: 6.", arguments...)
-	require.EqualValues(t, 6, runJSON[fleetjob.Report](s, append(arguments, "--dry-run")...).DiscardedCommitCount)
+	require.EqualValues(t, 6, *runJSON[fleetjob.Report](s, append(arguments, "--dry-run")...).DiscardedCommitCount)
 	require.NoFileExists(t, s.getPath("restore.journal"))
 	s.requireFleetOrderCount(3)
 
 	var postCount atomic.Int64
 	lossy := startLossyProxy(s, cluster, func(request *http.Request) bool { return request.Method == http.MethodPost && postCount.Add(1)%2 == 1 })
-	require.EqualValues(t, 6, runJSON[fleetjob.Report](lossy, append(arguments, "--force")...).DiscardedCommitCount)
+	require.EqualValues(t, 6, *runJSON[fleetjob.Report](lossy, append(arguments, "--force")...).DiscardedCommitCount)
 	s.insertFleetRow()
 	require.Contains(t, s.run(append(arguments, "--force")...), "Restored 0 tenants; 3 done earlier.")
 	s.requireFailure(8, "other arguments", "fleet", "restore", "--prefix", "shop", "--journal", "restore.journal", "--force")
@@ -148,7 +148,7 @@ func TestFleetRestoreAndUndoCountCommitsAndSurviveLostReplies(t *testing.T) {
 
 	undo := []string{"fleet", "undo", "--journal", "restore.journal"}
 	s.requireFailure(2, "Discarded commits in total: 3.", undo...)
-	require.EqualValues(t, 3, runJSON[fleetjob.Report](lossy, append(undo, "--force")...).DiscardedCommitCount)
+	require.EqualValues(t, 3, *runJSON[fleetjob.Report](lossy, append(undo, "--force")...).DiscardedCommitCount)
 	s.requireFleetOrderCount(3)
 	require.EqualValues(t, 7, runJSON[adminapi.TenantStatus](s, "tenant", "status", "crm-1").CommitTxid)
 	s.requireFailure(8, "has begun", append(arguments, "--force")...)

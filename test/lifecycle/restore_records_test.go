@@ -2,6 +2,7 @@ package lifecycle_test
 
 import (
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 )
 
@@ -52,13 +54,59 @@ func TestRestoreIsNotCountedAsACommitAfterItsOwnerDies(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createTenant(9)
 		first := f.rewindToTxid(6)
-		f.takeDown(f.owner) // before the final record is stored
+		f.takeDown(f.owner)
+		require.Empty(f.t, f.readManifest().GetLineage().Links, "only the log has the restore")
 		f.waitForFailover(f.owner)
-		require.True(f.t, f.readManifest().Restores[0].IsPending)
 		f.requireDiscardedCount(first.UndoTxid, 0)
 		redo, err := f.admin.RequestRestore(f.ctx, name, newRestoreRequest(first.UndoTxid+1, ""))
 		require.NoError(f.t, err)
 		require.EqualValues(f.t, 4, *redo.DiscardedCommitCount)
+	})
+}
+
+// A reset of a shared fork writes nothing to the store before its reply.
+func TestResetIsNotCountedAsACommitAfterItsOwnerDies(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(3)
+		fork := f.createFork(name, "copy", "24h")
+		f.requireSuccess(f.admin.ExecuteSQL(f.ctx, fork.Name, "INSERT INTO items VALUES (1)"))
+		first, err := f.admin.RequestReset(f.ctx, fork.Name, adminapi.RestoreRequest{})
+		require.NoError(f.t, err)
+		owner := f.Machines[slices.IndexFunc(f.Machines, func(machine *cluster.Machine) bool { return machine.ID == first.Owner })]
+		f.takeDown(owner)
+		f.useOtherNode(owner)
+		var second adminapi.RestoreResult
+		f.waitUntil(func() (err error) {
+			second, err = f.admin.RequestReset(f.ctx, fork.Name, adminapi.RestoreRequest{DryRun: true})
+			return err
+		})
+		require.Equal(f.t, adminapi.DiscardedCommits{DiscardedCommitCount: new(uint64)}, second.DiscardedCommits)
+	})
+}
+
+func TestDiscardedCommitCountIsExactOrUnknownAfterManyRestores(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(1)
+		const firstTxid = 2
+		latestTxid := chain.Txid(firstTxid)
+		for index := range manifest.MaxLinkCount + 1 {
+			f.insertRows(1)
+			restored, err := f.admin.RequestRestore(f.ctx, name, newRestoreRequest(latestTxid, ""))
+			require.NoError(f.t, err)
+			latestTxid = restored.CommitTxid
+			preview, err := f.admin.RequestRestore(f.ctx, name, adminapi.RestoreRequest{Point: adminapi.Point{Txid: new(chain.Txid(firstTxid))}, DryRun: true})
+			require.NoError(f.t, err)
+			if index < manifest.MaxLinkCount {
+				require.Equal(f.t, adminapi.DiscardedCommits{DiscardedCommitCount: new(uint64)}, preview.DiscardedCommits)
+			} else {
+				require.Nil(f.t, preview.DiscardedCommitCount)
+				require.Contains(f.t, preview.UnknownCountReason, "before the last 128 restores")
+			}
+		}
+		f.insertRows(2)
+		restored, err := f.admin.RequestRestore(f.ctx, name, newRestoreRequest(latestTxid, ""))
+		require.NoError(f.t, err)
+		require.EqualValues(f.t, 2, *restored.DiscardedCommitCount)
 	})
 }
 

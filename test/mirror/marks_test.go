@@ -59,3 +59,29 @@ func TestMarksOutlastRetentionInTheMirrorAndInARecoveredCluster(t *testing.T) {
 	requirePreview(4)
 	requireMarks()
 }
+
+func TestRestoreThatOnlyMirroredPacksHaveIsNotCountedAsACommitAfterARecovery(t *testing.T) {
+	f := startFixture(t, devcluster.Options{NodeCount: 1, Settings: map[string]string{"compaction_interval": "1h"}})
+	id := f.importTenant("shop")
+	first := f.publishRows("shop", 1)
+	f.mirrorOnce()
+	f.publishRows("shop", 3)
+	request := adminapi.RestoreRequest{Point: adminapi.Point{Txid: &first.Txid}}
+	f.requireSuccess(f.admin.RequestRestore(t.Context(), "shop", request))
+	last := f.publishRows("shop", 2)
+	require.Empty(t, f.readSourceManifest(id).GetLineage().Links)
+	f.mirrorOnce()
+
+	f.destroyCluster()
+	f.recoverTarget()
+	f.startRecoveredCluster(1, nil)
+	f.requireRestore(last, "shop", "--txid", fmt.Sprint(last.Txid))
+	request.DryRun = true
+	f.waitUntil(func() error {
+		preview, err := f.admin.RequestRestore(t.Context(), "shop", request)
+		if err == nil {
+			require.Equal(t, adminapi.DiscardedCommits{DiscardedCommitCount: new(uint64(2))}, preview.DiscardedCommits)
+		}
+		return err
+	})
+}

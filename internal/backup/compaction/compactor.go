@@ -126,7 +126,7 @@ func (c *Compactor) PrepareTail(ctx context.Context, through chain.Txid) (commit
 			if batch = PlanBatch(m, pieces, through); err != nil || batch.Through < through {
 				return err
 			}
-			refs, err := c.writeBatch(ctx, batch)
+			refs, err := c.writeBatch(ctx, m, &batch)
 			commitTail = func(m *manifest.Manifest) error {
 				if m.Compacted.Txid >= through {
 					return nil
@@ -153,8 +153,7 @@ func (c *Compactor) compactBatch(ctx context.Context, through chain.Txid, onDama
 		if err != nil && !failure.IsDamage(err) {
 			return err
 		}
-		batch := PlanBatch(m, pieces, through)
-		refs, err := c.writeReadablePrefix(ctx, m, batch)
+		written, refs, err := c.writeReadablePrefix(ctx, m, PlanBatch(m, pieces, through))
 		if failure.IsDamage(err) {
 			return onDamage(ctx, m.Compacted.Txid+1, err)
 		}
@@ -162,16 +161,16 @@ func (c *Compactor) compactBatch(ctx context.Context, through chain.Txid, onDama
 			return err
 		}
 		return c.Committer.Update(ctx, func(m *manifest.Manifest) error {
-			return batch.commitOutput(m, refs, c.Tenant.Clock.Now())
+			return written.commitOutput(m, refs, c.Tenant.Clock.Now())
 		})
 	})
 }
 
 // writeReadablePrefix stores batch, or the part of it that precedes a transaction without an intact copy.
-func (c *Compactor) writeReadablePrefix(ctx context.Context, m *manifest.Manifest, batch Batch) ([]segment.Ref, error) {
-	refs, err := c.writeBatch(ctx, batch)
+func (c *Compactor) writeReadablePrefix(ctx context.Context, m *manifest.Manifest, batch Batch) (Batch, []segment.Ref, error) {
+	refs, err := c.writeBatch(ctx, m, &batch)
 	if !failure.IsDamage(err) {
-		return refs, err
+		return batch, refs, err
 	}
 	key := failure.From(err).Key
 	index := slices.IndexFunc(batch.Pieces, func(piece stream.Piece) bool { return verify.IsKeyOfPiece(piece, key) })
@@ -182,10 +181,12 @@ func (c *Compactor) writeReadablePrefix(ctx context.Context, m *manifest.Manifes
 	if logEnd := FindLogEnd(c.Log, batch.After, batch.Through); batch.After < logEnd && logEnd < batch.Through {
 		return c.writeReadablePrefix(ctx, m, PlanBatch(m, batch.Pieces, logEnd))
 	}
-	return refs, err
+	return batch, refs, err
 }
 
-func (c *Compactor) writeBatch(ctx context.Context, batch Batch) ([]segment.Ref, error) {
+func (c *Compactor) writeBatch(ctx context.Context, m *manifest.Manifest, batch *Batch) ([]segment.Ref, error) {
+	batch.lineage = m.GetLineage()
+	batch.lineage.AdvanceTo(batch.After, m.Gaps)
 	if batch.Bulk != nil && !batch.Bulk.History.HasHashes {
 		// The commit releases the log, so a segment that moves by reference is read like any other output.
 		ref := *batch.Bulk
@@ -194,11 +195,24 @@ func (c *Compactor) writeBatch(ctx context.Context, batch Batch) ([]segment.Ref,
 			return []segment.Ref{ref}, err
 		}
 	}
-	if refs, ok, err := c.WriteFromLog(ctx, 1, batch.After, batch.Through); ok {
+	observing := *c
+	observing.Log = observedLog{c.Log, batch.lineage}
+	if refs, ok, err := observing.WriteFromLog(ctx, 1, batch.After, batch.Through); ok {
 		return refs, err
 	}
 	records := c.Chain.NewReaderOf(c.Tenant.PieceStore).ReadRecords(ctx, batch.After, batch.Through)
-	return c.WriteRecords(ctx, 1, records, batch.Through)
+	return c.WriteRecords(ctx, 1, batch.lineage.Observe(records), batch.Through)
+}
+
+// observedLog adds what is read from log to lineage.
+type observedLog struct {
+	log     Log
+	lineage *manifest.Lineage
+}
+
+func (o observedLog) ReadRecords(after, through chain.Txid) (chain.Records, bool) {
+	records, ok := o.log.ReadRecords(after, through)
+	return o.lineage.Observe(records), ok
 }
 
 // WriteFromLog stores segments from the log. ok is false if the log cannot supply the transactions.

@@ -23,6 +23,8 @@ type Batch struct {
 	Pieces         []stream.Piece
 	// Bulk, if not nil, is a level-0 segment under the tenant's prefix with exactly those transactions.
 	Bulk *segment.Ref
+	// lineage is set by writeBatch, and extends the manifest's by the transactions that it has read.
+	lineage *manifest.Lineage
 }
 
 // PlanBatch returns the next batch of pieces, which must be in txid order. It
@@ -72,6 +74,10 @@ func findGenerationIndex(m *manifest.Manifest) int {
 func (b Batch) commitOutput(m *manifest.Manifest, refs []segment.Ref, now chain.Time) error {
 	if b.Bulk != nil && refs[len(refs)-1].Last == b.Bulk.Last && !slices.Equal(refs[0].Objects, b.Bulk.Objects) {
 		AddReplacedSegments(m, []segment.Ref{*b.Bulk}, now)
+	}
+	// A last transaction with a summary shows that every node reads format 5.
+	if last := refs[len(refs)-1].Last.Txid; b.lineage.After < last && b.lineage.Through == last {
+		m.Lineage = b.lineage
 	}
 	return AppendSegments(m, refs)
 }

@@ -34,6 +34,14 @@ func (r RestoreRequest) ToParameters() (RestoreParameters, error) {
 	return RestoreParameters{Point: point, IsDryRun: r.DryRun, IdempotencyKey: r.IdempotencyKey}, err
 }
 
+// DiscardedCommits counts the commits that led to the state before a restore, but not to the restored point.
+type DiscardedCommits struct {
+	// DiscardedCommitCount is exact, or else nil.
+	DiscardedCommitCount *uint64 `json:"discarded_commit_count"`
+	// UnknownCountReason explains a nil count. It is empty if the owner runs release 0.4, which does not count.
+	UnknownCountReason string `json:"unknown_count_reason,omitempty"`
+}
+
 // RestoreResult is what an in-place restore did or would do, and the status afterwards.
 type RestoreResult struct {
 	TenantStatus
@@ -41,10 +49,8 @@ type RestoreResult struct {
 	UndoTxid chain.Txid `json:"undo_txid"`
 	// Receipt identifies the restored point.
 	Receipt Receipt `json:"receipt"`
-	// DiscardedCommitCount is the number of commits that led to UndoTxid, but not to the restored point.
-	// It is nil if the owner runs release 0.4, which does not count them.
-	DiscardedCommitCount *uint64 `json:"discarded_commit_count"`
-	DryRun               bool    `json:"dry_run,omitempty"`
+	DiscardedCommits
+	DryRun bool `json:"dry_run,omitempty"`
 	// Repeated is set if an earlier call with the same idempotency key had this outcome.
 	Repeated bool `json:"repeated,omitempty"`
 }

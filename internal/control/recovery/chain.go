@@ -308,8 +308,9 @@ func (p *chainPlan) planRuns(ctx context.Context, previous chain.Position, limit
 	return refs, nil
 }
 
-// writeRuns stores the segments that planRuns has returned.
+// writeRuns stores the segments that planRuns has returned, and extends the lineage by their transactions.
 func (p *chainPlan) writeRuns(ctx context.Context) error {
+	p.manifest.Lineage = p.manifest.GetLineage()
 	for index := range p.manifest.Generations {
 		generation := &p.manifest.Generations[index]
 		var segments []segment.Ref
@@ -317,7 +318,8 @@ func (p *chainPlan) writeRuns(ctx context.Context) error {
 			written := []segment.Ref{ref}
 			if len(ref.Objects) == 0 {
 				var err error
-				if written, err = p.sources.writeRun(ctx, p.runs[ref.FirstTxid], ref.Level); err != nil {
+				p.manifest.Lineage.AdvanceTo(ref.FirstTxid-1, p.manifest.Gaps)
+				if written, err = p.sources.writeRun(ctx, p.runs[ref.FirstTxid], ref.Level, p.manifest.Lineage); err != nil {
 					return err
 				}
 			}

@@ -110,14 +110,14 @@ func (s transactionSources) newPieceReader(source run) *restore.Reader {
 }
 
 // writeRun stores source as segments, which it has read back.
-func (s transactionSources) writeRun(ctx context.Context, source run, level int) (refs []segment.Ref, err error) {
+func (s transactionSources) writeRun(ctx context.Context, source run, level int, lineage *manifest.Lineage) (refs []segment.Ref, err error) {
 	writer := compaction.Writer{Store: s.store, Tenant: s.tenant}
 	if source.replaced != nil {
 		refs = make([]segment.Ref, 1)
 		refs[0], err = writer.MergeSegments(ctx, level, []segment.Ref{*source.replaced})
 	} else {
 		records := s.newPieceReader(source).ReadRecords(ctx, source.previous.Txid, source.last.Txid)
-		refs, err = writer.WriteSegments(ctx, level, records, source.last.Txid)
+		refs, err = writer.WriteSegments(ctx, level, lineage.Observe(records), source.last.Txid)
 	}
 	if err == nil && refs[0].IsLayer() && !refs[0].Layer.Continues(source.previous) {
 		err = fmt.Errorf("they do not continue the database with checksum %s", source.previous.Checksum)

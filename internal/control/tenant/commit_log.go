@@ -92,7 +92,7 @@ func describeCommit(commit restore.Commit, periods []manifest.SourcePeriod) admi
 	}
 	if isKnown {
 		result.SchemaChanged, result.PageCount = &changes.IsSchemaChanged, &commit.Summary.PageCount
-	} else if commit.Summary.Changes == commitlog.RestoreChanges {
+	} else if commitlog.IsRestore(commit.Summary.Changes) {
 		result.Origin, result.PageCount = manifest.ReasonRewind, &commit.Summary.PageCount
 	}
 	if result.Origin == "" && commit.SourceName == "" && slices.ContainsFunc(periods, func(period manifest.SourcePeriod) bool {

@@ -86,7 +86,7 @@ func (t *Tenant) restoreFrom(
 		return outcome, err
 	}
 	if parameters.IsDryRun {
-		outcome = t.describeRestore(target.newRecord(t.log.DurableTxid(), key))
+		outcome = t.describeRestore(ctx, target.newRecord(t.log.DurableTxid(), key), nil)
 		outcome.DryRun = true
 		return outcome, t.confirmServing(ctx)
 	}
@@ -101,6 +101,10 @@ func (t *Tenant) restoreFrom(
 	if isUndeletion {
 		defer t.startNameMarkerUpdate()
 	}
+	// The uncompacted commits are read beside the restore, which leaves only the latest ones for its reply.
+	lineageCtx, cancelLineage := context.WithCancel(ctx)
+	defer cancelLineage()
+	waitForLineage := parallel.Start(func() (*manifest.Lineage, error) { return t.readLineage(lineageCtx, t.log.DurableTxid(), nil) })
 	for options := (restoreOptions{isUndeletion, !isUndeletion, !isUndeletion, key}); ; {
 		switch undoTxid, err := t.runRestoration(ctx, target, options); {
 		case errors.Is(err, errStandbyFailed) && options.mayUseStandby:
@@ -108,10 +112,16 @@ func (t *Tenant) restoreFrom(
 		case errors.Is(err, errSwitchRefused) && options.maySwitch:
 			options.maySwitch = false
 		case err != nil:
+			cancelLineage()
+			_, _ = waitForLineage()
 			return outcome, err
 		default:
 			t.usage.CountCommits(1, 0)
-			return t.describeRestore(target.newRecord(undoTxid, key)), nil
+			if t.getBackup().Manifest().Compacted.Txid >= undoTxid {
+				cancelLineage() // The manifest has it, as after a switch, which has closed the log.
+			}
+			lineage, _ := waitForLineage() // describeRestore repeats a failed read.
+			return t.describeRestore(ctx, target.newRecord(undoTxid, key), lineage), nil
 		}
 	}
 }
@@ -336,8 +346,9 @@ func (r *restoration) overwriteDatabase(ctx context.Context) (lifecycle.Event, e
 	defer r.close()
 	ownership := r.tenant.GetOwnership()
 	ownership.RecordStart(r.undoTxid)
+	record := r.target.newRecord(r.undoTxid, r.options.idempotencyKey)
 	if r.tenant.host.isUpgraded() {
-		r.replacement.SetChanges(commitlog.RestoreChanges)
+		r.replacement.SetChanges(commitlog.EncodeRestore(record.ParentTxid))
 	}
 	switch after, err := r.replacement.Commit(ctx); {
 	case errors.Is(err, pagestore.ErrClosed):
@@ -347,7 +358,7 @@ func (r *restoration) overwriteDatabase(ctx context.Context) (lifecycle.Event, e
 	default:
 		if err = (commitGate{r.tenant}).Confirm(ctx, after.Txid, true); err == nil {
 			ownership.RecordConfirmedTxid(after.Txid)
-			r.tenant.recordCommittedRestore(r.target.newRecord(r.undoTxid, r.options.idempotencyKey))
+			r.tenant.recordCommittedRestore(record)
 		}
 		return action.ClassifyError(err)
 	}

@@ -13,8 +13,8 @@ import (
 	"bilberry.dev/bilberry/internal/format/manifest"
 )
 
-// A restore with an undo generation or an idempotency key stores a pending record before its transaction, so any later owner can
-// tell whether it was committed. Every restore stores its final record in the background, which keeps a manifest write out of its reply.
+// A restore with an idempotency key stores a pending record before its transaction, so any later owner can tell whether it
+// was committed. It stores its final record in the background, which keeps a manifest write out of its reply.
 
 // restoreRecords is what an owner knows about in-place restores beyond its manifest.
 type restoreRecords struct {
@@ -53,7 +53,7 @@ func (t *Tenant) getManifestWithRestores() *manifest.Manifest {
 
 // recordCommittedRestore does not wait for the store. If the write fails, a later owner settles any pending record.
 func (t *Tenant) recordCommittedRestore(record manifest.RestoreRecord) {
-	if !t.host.isUpgraded() {
+	if record.IdempotencyKey == "" {
 		return
 	}
 	record.IsPending = false
@@ -72,55 +72,44 @@ func (t *Tenant) recordCommittedRestore(record manifest.RestoreRecord) {
 	})
 }
 
-// settlePendingRestores records the pending restores that were committed.
-// Only the failure to decide the one with key is an error, since the others affect only a count.
-func (t *Tenant) settlePendingRestores(ctx context.Context, key string) error {
+// findCommittedRestore returns the record with key, or nil if its transaction was not committed or is lost.
+func (t *Tenant) findCommittedRestore(ctx context.Context, key string) (*manifest.RestoreRecord, error) {
 	current := t.getManifestWithRestores()
-	for _, record := range current.Restores {
-		if _, isLost := current.FindGap(record.Txid-1, record.Txid); !record.IsPending || isLost || record.Txid > t.log.Head().Txid {
-			continue
-		}
+	index := slices.IndexFunc(current.Restores, func(record manifest.RestoreRecord) bool { return record.IdempotencyKey == key })
+	if key == "" || index < 0 {
+		return nil, nil
+	}
+	record := current.Restores[index]
+	if _, isLost := current.FindGap(record.Txid-1, record.Txid); isLost || record.IsPending && record.Txid > t.log.Head().Txid {
+		return nil, nil
+	}
+	if record.IsPending {
 		position, err := t.resolvePoint(ctx, t.host.Store, chain.AtTxid(record.Txid))
-		if err == nil && position.Checksum == record.Target.Checksum {
-			t.recordCommittedRestore(record)
-		} else if err != nil && key != "" && record.IdempotencyKey == key {
-			return failure.Errorf(failure.OutcomeUnknown, "txid %d of tenant %q may be the restore with idempotency_key %q: %s",
+		if err != nil {
+			return nil, failure.Errorf(failure.OutcomeUnknown, "txid %d of tenant %q may be the restore with idempotency_key %q: %s",
 				record.Txid, t.name, key, err.Error())
 		}
+		if position.Checksum != record.Target.Checksum {
+			return nil, nil
+		}
+		t.recordCommittedRestore(record)
 	}
-	return nil
+	return &record, nil
 }
 
 // findRepeatedRestore returns the outcome of the committed restore that has the key of parameters, or nil.
 func (t *Tenant) findRepeatedRestore(ctx context.Context, parameters adminapi.RestoreParameters) (*adminapi.RestoreResult, error) {
-	key := parameters.IdempotencyKey
-	if err := t.settlePendingRestores(ctx, key); err != nil || key == "" {
+	record, err := t.findCommittedRestore(ctx, parameters.IdempotencyKey)
+	if record == nil {
 		return nil, err
 	}
-	current := t.getManifestWithRestores()
-	index := slices.IndexFunc(current.Restores, func(record manifest.RestoreRecord) bool {
-		_, isLost := current.FindGap(record.Txid-1, record.Txid)
-		return record.IdempotencyKey == key && !record.IsPending && !isLost
-	})
-	if index < 0 {
-		return nil, nil
-	}
-	record := current.Restores[index]
 	if txid := parameters.Point.Txid; txid != nil && *txid != record.Target.Txid {
 		return nil, failure.Errorf(failure.Conflict, "idempotency_key %q belongs to a restore of tenant %q to txid %d, not %d",
-			key, t.name, record.Target.Txid, *txid)
+			record.IdempotencyKey, t.name, record.Target.Txid, *txid)
 	}
-	outcome := t.describeRestore(record)
+	outcome := t.describeRestore(ctx, *record, nil)
 	outcome.Repeated, outcome.DryRun = true, parameters.IsDryRun
 	return &outcome, t.confirmServing(ctx)
-}
-
-func (t *Tenant) describeRestore(record manifest.RestoreRecord) adminapi.RestoreResult {
-	undoTxid := record.Txid - 1
-	return adminapi.RestoreResult{
-		UndoTxid: undoTxid, Receipt: adminapi.NewReceipt(record.Target),
-		DiscardedCommitCount: new(t.getManifestWithRestores().CountDiscardedCommits(undoTxid, record.ParentTxid)),
-	}
 }
 
 // newRecord describes the restore that replaces undoTxid with the target.
@@ -135,7 +124,7 @@ func (r restoreTarget) newRecord(undoTxid chain.Txid, key string) manifest.Resto
 
 // addPendingRecord requires the write lock.
 func (r *restoration) addPendingRecord(next *manifest.Manifest) error {
-	if r.tenant.host.isUpgraded() {
+	if r.options.idempotencyKey != "" {
 		record := r.target.newRecord(r.undoTxid, r.options.idempotencyKey)
 		record.IsPending = true
 		next.AddRestoreRecord(record)

@@ -142,7 +142,9 @@ func (r *restoration) commitSwitch(ctx context.Context) (lifecycle.Event, error)
 		}
 		isSent = true
 		next.AddRewind(r.baseSwitch.parent, target.PageCount, r.GetClosedTime(), generationID, now)
-		next.AddRestoreRecord(r.target.newRecord(r.undoTxid, r.options.idempotencyKey))
+		if key := r.options.idempotencyKey; key != "" {
+			next.AddRestoreRecord(r.target.newRecord(r.undoTxid, key))
+		}
 		return verify.UpdateLostRanges(ctx, t.host.Store, next, next.Compacted)
 	})
 	// An attempt without a response may have taken effect.

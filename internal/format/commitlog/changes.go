@@ -4,7 +4,11 @@
 // No restore reads any of it, so bytes that do not decode stand for a commit of which nothing is known.
 package commitlog
 
-import "bilberry.dev/bilberry/internal/base/chain"
+import (
+	"strings"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+)
 
 // MaxChangesSize bounds the encoding of Changes in bytes, so that a record fits a frame of the node log.
 const MaxChangesSize = 64 << 10
@@ -15,8 +19,31 @@ const (
 	rowCountsFlag
 )
 
-// RestoreChanges replaces the encoded Changes of an in-place restore, of which DecodeChanges knows nothing.
-const RestoreChanges = "\x04"
+// restorePrefix starts what replaces the encoded Changes of an in-place restore, of which DecodeChanges knows nothing.
+const restorePrefix = "\x04"
+
+// EncodeRestore describes an in-place restore that keeps the tenant's own history through parentTxid.
+func EncodeRestore(parentTxid chain.Txid) string {
+	return string(chain.AppendUvarints([]byte(restorePrefix), uint64(parentTxid)))
+}
+
+// IsRestore reports whether encoded describes an in-place restore, with or without its parent txid.
+func IsRestore(encoded string) bool { return strings.HasPrefix(encoded, restorePrefix) }
+
+// DecodeRestore reverses EncodeRestore.
+func DecodeRestore(encoded string) (parentTxid chain.Txid, isDecoded bool) {
+	if !IsRestore(encoded) {
+		return 0, false
+	}
+	decoder := chain.NewDecoder([]byte(encoded[len(restorePrefix):]))
+	parentTxid = chain.Txid(decoder.ReadUvarint())
+	return parentTxid, decoder.IsComplete()
+}
+
+// IsOrdinaryCommit reports whether encoded has the flags of Changes, which an in-place restore never has.
+func IsOrdinaryCommit(encoded string) bool {
+	return encoded != "" && encoded[0] <= schemaChangedFlag|rowCountsFlag
+}
 
 // RowCounts is the number of row operations of each kind.
 type RowCounts struct{ Inserted, Updated, Deleted uint64 }

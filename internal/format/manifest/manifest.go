@@ -82,8 +82,10 @@ type Manifest struct {
 	Gaps []Gap `json:"gaps,omitempty"`
 	// Rewinds, ascending, lists the retained generations with ReasonRewind, except the oldest generation. It needs format 5.
 	Rewinds []Rewind `json:"rewinds,omitempty"`
-	// Restores, ascending, lists the latest in-place restores and resets. It needs format 5.
+	// Restores, ascending, lists the latest in-place restores and resets with an idempotency key. It needs format 5.
 	Restores []RestoreRecord `json:"restores,omitempty"`
+	// Lineage, if not nil, ends at or before Compacted. It needs format 5. Use GetLineage.
+	Lineage *Lineage `json:"lineage,omitempty"`
 	// Lost, ascending and disjoint, lists the transactions that Damaged makes unrestorable, and Gaps.
 	Lost []LostRange `json:"lost,omitempty"`
 	// SkippedData is what survives of the transactions that compaction skipped after a damaged pack.

@@ -87,6 +87,9 @@ func (m *Manifest) EndHistoryAt(last chain.Position, closedTime chain.Time) {
 			current.Segments = current.Segments[:len(current.Segments)-1]
 		}
 	}
+	if m.Lineage != nil {
+		m.Lineage.truncate(last.Txid)
+	}
 	m.Gaps = slices.DeleteFunc(m.Gaps, func(gap Gap) bool { return gap.Base.Txid > last.Txid })
 	m.Rewinds = slices.DeleteFunc(m.Rewinds, func(rewind Rewind) bool { return rewind.Base.Txid > last.Txid })
 	m.Damaged = slices.DeleteFunc(m.Damaged, func(damage Damage) bool {

@@ -2,16 +2,15 @@ package manifest
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 )
 
-// MaxRestoreRecordCount is the number of in-place restores that a manifest remembers.
+// MaxRestoreRecordCount is the number of idempotency keys that a manifest remembers.
 const MaxRestoreRecordCount = 64
 
-// RestoreRecord describes an in-place restore or a reset. It needs format 5.
+// RestoreRecord describes an in-place restore or a reset with an idempotency key. It needs format 5.
 type RestoreRecord struct {
 	// Txid is that of the restore's transaction.
 	Txid chain.Txid `json:"txid"`
@@ -31,47 +30,4 @@ func (m *Manifest) AddRestoreRecord(record RestoreRecord) {
 	}), record)
 	slices.SortFunc(records, func(a, b RestoreRecord) int { return cmp.Compare(a.Txid, b.Txid) })
 	m.Restores = records[max(0, len(records)-MaxRestoreRecordCount):]
-}
-
-// CountDiscardedCommits returns how many commits have led to the state at head, but not to that at target.
-// A restore is not a commit, and the commits that it discarded do not count again. One without a record counts
-// as an ordinary commit.
-func (m *Manifest) CountDiscardedCommits(head, target chain.Txid) uint64 {
-	parents := map[chain.Txid]chain.Txid{}
-	for _, rewind := range m.Rewinds {
-		parents[rewind.Base.Txid] = rewind.TargetTxid
-	}
-	for _, record := range m.Restores {
-		if !record.IsPending {
-			parents[record.Txid] = record.ParentTxid
-		}
-	}
-	for _, gap := range m.Gaps {
-		parents[gap.Base.Txid] = gap.Parent.Txid
-	}
-	var count chain.Txid
-	kept := listLineage(parents, target)
-	for _, commits := range listLineage(parents, head) {
-		count += commits.through - commits.after
-		for _, other := range kept {
-			if after, through := max(commits.after, other.after), min(commits.through, other.through); after < through {
-				count -= through - after
-			}
-		}
-	}
-	// A mark or an origin may precede a gap that has expired. Every gap adds a multiple of GapTxidCount.
-	return uint64(count % GapTxidCount)
-}
-
-// txidInterval has the txids above after, up to through.
-type txidInterval struct{ after, through chain.Txid }
-
-// listLineage returns the commits that lead to txid. parents maps each txid that is not a commit to its earlier state.
-func listLineage(parents map[chain.Txid]chain.Txid, txid chain.Txid) (lineage []txidInterval) {
-	for _, link := range slices.Backward(slices.Sorted(maps.Keys(parents))) {
-		if link <= txid {
-			lineage, txid = append(lineage, txidInterval{link, txid}), parents[link]
-		}
-	}
-	return append(lineage, txidInterval{0, txid})
 }

@@ -24,6 +24,9 @@ func (m *Manifest) AddRewind(target Parent, pageCount uint32, closedTime chain.T
 	m.Generations = append(m.Generations, Generation{
 		ID: generationID, Parent: &target, Reason: ReasonRewind, CreatedAt: now, Base: base,
 	})
+	m.Lineage = m.GetLineage()
+	m.Lineage.AdvanceTo(m.Compacted.Txid, m.Gaps)
+	m.Lineage.addLink(Link{Txid: base.Txid, ParentTxid: target.Txid})
 	m.Compacted, m.FormerOwners = base, nil
 	m.Owner = Ownership{Stream: m.Owner.Stream, Epoch: m.Owner.Epoch + 1, Start: base, ClosedTime: base.Time}
 	if m.Protection() != Protected {

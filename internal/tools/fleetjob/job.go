@@ -66,9 +66,9 @@ type Result struct {
 	// Receipt identifies the point that was marked or restored.
 	Receipt *adminapi.Receipt `json:"receipt,omitempty"`
 	// UndoTxid is the last txid before a restore.
-	UndoTxid             *chain.Txid    `json:"undo_txid,omitempty"`
-	DiscardedCommitCount uint64         `json:"discarded_commit_count"`
-	Error                *failure.Error `json:"error,omitempty"`
+	UndoTxid *chain.Txid `json:"undo_txid,omitempty"`
+	adminapi.DiscardedCommits
+	Error *failure.Error `json:"error,omitempty"`
 }
 
 // Report has a Result for each tenant of a job, in the order of their names.
@@ -78,7 +78,8 @@ type Report struct {
 	DryRun  bool   `json:"dry_run,omitempty"`
 	Journal string `json:"journal,omitempty"`
 	// StateCounts has the number of tenants in each state.
-	StateCounts          map[State]int `json:"state_counts"`
-	DiscardedCommitCount uint64        `json:"discarded_commit_count"`
-	Tenants              []Result      `json:"tenants"`
+	StateCounts map[State]int `json:"state_counts"`
+	// DiscardedCommitCount is the sum over the tenants, or nil if the count of one is unknown.
+	DiscardedCommitCount *uint64  `json:"discarded_commit_count"`
+	Tenants              []Result `json:"tenants"`
 }

@@ -31,10 +31,7 @@ func (r *Runner) undoRestore(ctx context.Context, journal *Journal, tenant Tenan
 
 func (r *Runner) requestRestore(ctx context.Context, tenant Tenant, request adminapi.RestoreRequest) (Result, error) {
 	outcome, err := callTenant[adminapi.RestoreResult](ctx, r, http.MethodPost, tenant, "/restore", url.Values{"keep_deleted": {"true"}}, request)
-	result := Result{State: r.getChangeState(), Receipt: &outcome.Receipt, UndoTxid: &outcome.UndoTxid}
-	if outcome.DiscardedCommitCount != nil { // An owner that does not count also refuses the key.
-		result.DiscardedCommitCount = *outcome.DiscardedCommitCount
-	}
+	result := Result{State: r.getChangeState(), Receipt: &outcome.Receipt, UndoTxid: &outcome.UndoTxid, DiscardedCommits: outcome.DiscardedCommits}
 	if outcome.Repeated {
 		result.State = StateDoneEarlier
 	}

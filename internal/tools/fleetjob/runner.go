@@ -94,9 +94,21 @@ func (r *Runner) runStep(ctx context.Context, journal *Journal, finished step, w
 	_ = group.Wait() // No function returns an error.
 	for _, result := range report.Tenants {
 		report.StateCounts[result.State]++
-		report.DiscardedCommitCount += result.DiscardedCommitCount
 	}
+	report.DiscardedCommitCount = sumDiscardedCommits(report.Tenants)
 	return report
+}
+
+func sumDiscardedCommits(results []Result) *uint64 {
+	var sum uint64
+	for _, result := range results {
+		if result.DiscardedCommitCount != nil {
+			sum += *result.DiscardedCommitCount
+		} else if result.UndoTxid != nil {
+			return nil
+		}
+	}
+	return &sum
 }
 
 func (r *Runner) finishTenant(ctx context.Context, journal *Journal, finished step, work tenantStep, tenant Tenant) (Result, error) {

@@ -105,7 +105,8 @@ func (f *Tenant) Restore(ctx context.Context, parameters adminapi.RestoreParamet
 		f.DeletedAt.Store(nil)
 	}
 	receipt := adminapi.NewReceipt(ResolveFakePoint(parameters.Point))
-	return adminapi.RestoreResult{UndoTxid: 99, Receipt: receipt, DiscardedCommitCount: new(uint64), DryRun: parameters.IsDryRun}, f.Cluster.runJob(ctx)
+	discarded := adminapi.DiscardedCommits{DiscardedCommitCount: new(uint64)}
+	return adminapi.RestoreResult{UndoTxid: 99, Receipt: receipt, DiscardedCommits: discarded, DryRun: parameters.IsDryRun}, f.Cluster.runJob(ctx)
 }
 
 func (f *Tenant) Verify(context.Context, adminapi.VerifyRequest) (adminapi.VerifyResult, error) {

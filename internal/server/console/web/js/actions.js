@@ -140,7 +140,7 @@ export function createActions(tenant, signal, onFinished) {
       confirmed = current;
       /** @type {RecoveryResult} */
       const plan = await runDryRun(tenant, "restore", { txid: commit.txid }, signal);
-      if (!(await confirmRestore(confirmed, commit, plan.discarded_commit_count, warning))) return;
+      if (!(await confirmRestore(confirmed, commit, plan, warning))) return;
       await runOperation("restore", {
         body: { txid: commit.txid },
         isUndeletion: Boolean(confirmed.deleted_at),

@@ -4,7 +4,7 @@ import { createMark, isOutcomeUnknown } from "./api.js";
 import { createButton, createInput, createLabelled, createNotice, createTable, createTenantLink } from "./components.js";
 import { confirmPlan, promptForMark } from "./dialogs.js";
 import { createElement, setChildren } from "./dom.js";
-import { formatCount, formatError, formatQuantity } from "./format.js";
+import { formatCount, formatDiscardedCommits, formatError, formatQuantity } from "./format.js";
 import { findLastChange, loadLastOperation, runDryRun, startOperation, waitForOperation } from "./operation.js";
 import { createReceipt } from "./receipt.js";
 import { parseTypedPoint } from "./typed_time.js";
@@ -55,19 +55,21 @@ async function findUndoableRestore(tenant, signal) {
 async function planRestore(tenant, point, signal) {
   /** @type {RecoveryResult} */
   const plan = await runDryRun(tenant, "restore", point, signal);
-  return { plan, text: `Discards ${formatQuantity(plan.discarded_commit_count, "commit")} after transaction ${plan.receipt.txid}` };
+  return { plan, text: `Discards ${formatDiscardedCommits(plan, "commit")} after transaction ${plan.receipt.txid}` };
 }
 
 /** @type {(steps: Step[], label: string, ...content: Child[]) => Plan<Step[]>} */
 function summarizePlans(steps, label, ...content) {
   const planned = steps.filter((step) => step.plan), skippedCount = steps.length - planned.length;
   const commitCount = planned.reduce((sum, step) => sum + (step.plan?.discarded_commit_count ?? 0), 0);
+  const isCountKnown = planned.every((step) => step.plan?.discarded_commit_count != null);
+  const discarded = isCountKnown ? formatQuantity(commitCount, "later commit") : "an unknown number of later commits";
   return {
     request: planned.length > 0 ? planned : undefined,
     label: `${label} ${formatQuantity(planned.length, "tenant")}`,
     content: [
       ...content,
-      createNotice("warning", `This discards ${formatQuantity(commitCount, "later commit")} in ${formatQuantity(planned.length, "live database")}`,
+      createNotice("warning", `This discards ${discarded} in ${formatQuantity(planned.length, "live database")}`,
         "Commits made before a restore finishes are discarded too. All of them stay in the backup."),
       skippedCount > 0 && createNotice("bad", `${formatQuantity(skippedCount, "tenant")} will be skipped`),
       createTable(steps, "", [
@@ -147,7 +149,7 @@ async function restoreTenants(title, steps, isUndo) {
   await runWithReceipt(title, [...txids.keys()], async (tenant) => {
     const started = await startOperation(tenant, "restore", { body: { txid: txids.get(tenant) }, isUndo });
     const result = /** @type {RecoveryResult} */ ((await waitForOperation(tenant, started, tabSignal, () => {})).result);
-    return `Restored txid ${result.receipt.txid} and discarded ${formatQuantity(result.discarded_commit_count, "commit")}. To undo, restore txid ${result.undo_txid}.`;
+    return `Restored txid ${result.receipt.txid} and discarded ${formatDiscardedCommits(result, "commit")}. To undo, restore txid ${result.undo_txid}.`;
   });
 }
 

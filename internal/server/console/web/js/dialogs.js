@@ -2,7 +2,7 @@
 /** @import { Child, Mark, Plan, Receipt, TenantStatus } from "./types.js" */
 import { createButton, createFields, createInput, createLabelled, createNotice, createSelect, readFieldValues } from "./components.js";
 import { createElement } from "./dom.js";
-import { formatQuantity } from "./format.js";
+import { formatDiscardedCommits } from "./format.js";
 import { Panel } from "./panel.js";
 import { describeCommit } from "./receipt.js";
 import { typingDelay } from "./tasks.js";
@@ -85,14 +85,14 @@ export async function confirmNameReuse({ name, id }) {
   }));
 }
 
-/** @type {(status: TenantStatus, commit: Receipt, laterCommitCount: number, warning?: string) => Promise<boolean>} */
-export async function confirmRestore({ name, deleted_at: deletedAt }, commit, laterCommitCount, warning) {
+/** @type {(status: TenantStatus, commit: Receipt, plan: RecoveryResult, warning?: string) => Promise<boolean>} */
+export async function confirmRestore({ name, deleted_at: deletedAt }, commit, plan, warning) {
   return Boolean(await promptForText({
     title: deletedAt ? `Undelete and restore ${name}?` : `Restore ${name} in place?`,
     content: [
       deletedAt && createNotice("warning", "The tenant is deleted, and this undeletes it", "It serves SQL again. The console cannot delete it."),
       warning && createNotice("warning", warning),
-      createNotice("warning", `This discards ${formatQuantity(laterCommitCount, "later commit")} in the live database`,
+      createNotice("warning", `This discards ${formatDiscardedCommits(plan, "later commit")} in the live database`,
         "Commits made before the restore finishes are discarded too. All of them stay in the backup, so you can undo the restore."),
       createFields(describeCommit(commit)),
     ],

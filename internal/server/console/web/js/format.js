@@ -13,6 +13,11 @@ export function formatQuantity(count, noun) {
   return `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
 }
 
+/** @type {(result: RecoveryResult, noun: string) => string} */
+export function formatDiscardedCommits({ discarded_commit_count: count, unknown_count_reason: reason }, noun) {
+  return count == null ? `an unknown number of ${noun}s${reason ? ` (${reason})` : ""}` : formatQuantity(count, noun);
+}
+
 /** @param {RowCounts} counts */
 export function formatRowCounts({ inserted, updated, deleted }) {
   return Object.entries({ inserted, updated, deleted }).flatMap(([verb, count]) => (count > 0 ? `${formatCount(count)} ${verb}` : [])).join(", ");

@@ -3,7 +3,7 @@
 import { hasErrorCode, isOutcomeUnknown } from "./api.js";
 import { createButton, createCard, createErrorNotice, createNotice, createTenantLink } from "./components.js";
 import { createElement } from "./dom.js";
-import { formatBytes, formatCount, formatError, formatQuantity, formatRowCounts } from "./format.js";
+import { formatBytes, formatCount, formatDiscardedCommits, formatError, formatQuantity, formatRowCounts } from "./format.js";
 import { createReceipt, describeCommitExactly } from "./receipt.js";
 import { describeRange } from "./tenant_summary.js";
 import { createConflictList } from "./undo_dialogs.js";
@@ -54,7 +54,7 @@ function createVerificationNotice(result, finishedAt, status) {
 function createRestoreReceipt({ tenant, result, finished_at: finishedAt, isUndeletion }, undo) {
   const undoTxid = result.undo_txid;
   const details = {
-    Tenant: tenant, ...describeCommitExactly(result.receipt), Discarded: formatQuantity(result.discarded_commit_count, "later commit"), Finished: formatTime(finishedAt),
+    Tenant: tenant, ...describeCommitExactly(result.receipt), Discarded: formatDiscardedCommits(result, "later commit"), Finished: formatTime(finishedAt),
   };
   if (!isUndeletion) {
     return createReceipt("Restored in place", { ...details, "To undo": `restore txid ${undoTxid}` },

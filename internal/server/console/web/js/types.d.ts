@@ -68,7 +68,7 @@ export interface Fleet {
 export interface MirrorStatus { lag_seconds: number; failed_count: number; source_behind_count: number; damaged_object_count: number }
 export interface FleetMirror { url: string; status?: MirrorStatus; error?: string }
 
-export interface RecoveryResult extends TenantStatus { receipt: Receipt; undo_txid: number; discarded_commit_count: number }
+export interface RecoveryResult extends TenantStatus { receipt: Receipt; undo_txid: number; discarded_commit_count: number | null; unknown_count_reason?: string }
 export interface VerifyResult { ok: boolean; damaged: Failure[]; lost: TxidRange[]; protected: boolean }
 export interface Mark { name: string; receipt: Receipt; expires_at?: string; restorable: boolean }
 
