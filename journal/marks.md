@@ -20,7 +20,14 @@ Marks end with a deleted tenant's backup. If they outlasted it, an owner token c
 
 `head - target` is wrong by 10^12 across a gap. After an earlier restore it counts that restore and its discarded commits again, so an immediate undo would claim to discard something. The count is instead the difference of two lineages, which needs a link for each restore. Only a switch had one.
 
-The link is written in the background, which keeps a manifest write out of the reply. If the owner died first, the restore counted as a commit, so the write of the undo generation now carries a pending link ([t173](bugs/t173-discarded-count-after-a-crash.md)). Gaps expire with the history while marks do not; every gap adds a multiple of 10^12, so the remainder removes them without a record.
+| Where the link is | Result |
+|-|-|
+| A manifest write after the reply | A crash, or a mirror that had the pack but not that manifest, made the restore a commit ([t173](bugs/t173-discarded-count-after-a-crash.md)) |
+| A pending record before the commit | Three more rounds of store writes for a reset that has none |
+| The commit's summary, and a search for each count | Reads that grow with the history, and no count for a mark beyond retention |
+| **The summary, folded into the manifest by compaction** | No request. A count reads the uncompacted commits from the node log, beside the restore. |
+
+The manifest's lineage states which txids it has read, so a path that leaves them gives an unknown count, and no absence is taken for a commit ([t174](bugs/t174-restore-without-a-record.md)). A gap is a link too. The earlier remainder modulo 10^12 counted the lost txids before an expired gap.
 
 ## Restoring once
 

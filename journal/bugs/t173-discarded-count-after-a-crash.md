@@ -6,6 +6,6 @@
 
 **Cause:** Without an idempotency key, the only record of a restore was written after its reply.
 
-**Fix:** The manifest write of the undo generation also stores a pending record. [t174](t174-restore-without-a-record.md) is what remains.
+**Fix:** The restore's own transaction has the record, as in [t174](t174-restore-without-a-record.md).
 
 **Test:** `TestRestoreIsNotCountedAsACommitAfterItsOwnerDies` in `test/lifecycle`.

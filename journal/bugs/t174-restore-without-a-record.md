@@ -6,6 +6,6 @@
 
 **Cause:** A manifest has 64 records, and none from before format 5. A restore with neither a key nor an undo generation, as on a shared fork, is recorded only after its reply.
 
-**Open:** A pending record on that path added three rounds of store writes to a reset that has none. The target's txid in the commit's summary would need no write and no limit, but a search of the log for each count.
+**Fix:** A restore's own summary has its parent txid, and compaction folds every summary into the manifest's [lineage](../marks.md#counting-discarded-commits). A count that needs a txid outside it is null, with the reason.
 
-**Test:** `TestDiscardedCommitCountOutlastsTheRestoreRecords` in `internal/format/manifest`.
+**Test:** `TestDiscardedCommitCountIsTheDifferenceOfTwoCommitSetsOrUnknown` in `internal/format/manifest`; `TestResetIsNotCountedAsACommitAfterItsOwnerDies` and `TestDiscardedCommitCountIsExactOrUnknownAfterManyRestores` in `test/lifecycle`; `TestRestoreThatOnlyMirroredPacksHaveIsNotCountedAsACommitAfterARecovery` in `test/mirror`.

@@ -948,7 +948,7 @@ components:
         - type: object
           properties:
             dry_run: {type: boolean, description: Change nothing and return what the call would.}
-            idempotency_key: {type: string, maxLength: 64, description: A call with the key of one of the tenant's last 64 restores returns that result and changes nothing.}
+            idempotency_key: {type: string, maxLength: 64, description: A call with one of the tenant's last 64 keys returns that result and changes nothing.}
     RestoreResult:
       allOf:
         - *tenant_status
@@ -957,7 +957,8 @@ components:
           properties:
             undo_txid: *integer
             receipt: *receipt
-            discarded_commit_count: {type: integer, format: int64, description: The commits that led to undo_txid but not to the point.}
+            discarded_commit_count: {type: integer, format: int64, nullable: true, description: The commits that led to undo_txid but not to the point. Null if unknown.}
+            unknown_count_reason: {type: string, description: Why discarded_commit_count is null.}
             dry_run: {type: boolean}
             repeated: {type: boolean, description: An earlier call with the idempotency_key had this result.}
     MarkRequest:

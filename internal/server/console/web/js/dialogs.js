@@ -1,5 +1,5 @@
 // The modal dialogs that precede an action.
-/** @import { Child, Mark, Plan, Receipt, TenantStatus } from "./types.js" */
+/** @import { Child, Mark, Plan, Receipt, RecoveryResult, TenantStatus } from "./types.js" */
 import { createButton, createFields, createInput, createLabelled, createNotice, createSelect, readFieldValues } from "./components.js";
 import { createElement } from "./dom.js";
 import { formatDiscardedCommits } from "./format.js";

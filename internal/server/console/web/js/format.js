@@ -1,5 +1,5 @@
 // Text forms of quantities and errors.
-/** @import { RowCounts, TxidInterval } from "./types.js" */
+/** @import { RecoveryResult, RowCounts, TxidInterval } from "./types.js" */
 
 const countFormat = new Intl.NumberFormat("en-US");
 
