@@ -101,11 +101,16 @@ func (t *Tenant) restoreFrom(
 	if isUndeletion {
 		defer t.startNameMarkerUpdate()
 	}
+	return t.runRestoreAttempts(ctx, target, restoreOptions{isUndeletion, !isUndeletion, !isUndeletion, key})
+}
+
+// runRestoreAttempts repeats a restoration without the standby or the switch that has failed it.
+func (t *Tenant) runRestoreAttempts(ctx context.Context, target restoreTarget, options restoreOptions) (outcome adminapi.RestoreResult, _ error) {
 	// The uncompacted commits are read beside the restore, which leaves only the latest ones for its reply.
 	lineageCtx, cancelLineage := context.WithCancel(ctx)
 	defer cancelLineage()
 	waitForLineage := parallel.Start(func() (*manifest.Lineage, error) { return t.readLineage(lineageCtx, t.log.DurableTxid(), nil) })
-	for options := (restoreOptions{isUndeletion, !isUndeletion, !isUndeletion, key}); ; {
+	for {
 		switch undoTxid, err := t.runRestoration(ctx, target, options); {
 		case errors.Is(err, errStandbyFailed) && options.mayUseStandby:
 			options.mayUseStandby = false
@@ -121,7 +126,7 @@ func (t *Tenant) restoreFrom(
 				cancelLineage() // The manifest has it, as after a switch, which has closed the log.
 			}
 			lineage, _ := waitForLineage() // describeRestore repeats a failed read.
-			return t.describeRestore(ctx, target.newRecord(undoTxid, key), lineage), nil
+			return t.describeRestore(ctx, target.newRecord(undoTxid, options.idempotencyKey), lineage), nil
 		}
 	}
 }
