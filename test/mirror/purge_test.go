@@ -155,6 +155,16 @@ func TestPurgeAfterAMoveAndAFailoverLeavesNoMarkerOnAnyDiskOrInEitherBucket(t *t
 	receipt, err = f.runPurge(f.Nodes[0], formatID(search.Tenant), "--force")
 	require.NoError(t, err, "%+v", receipt)
 	assert.Empty(t, f.findObjects(search, f.openTarget()))
+	assert.Empty(t, receipt.RemovedNodes)
+
+	f.waitUntil(func() error {
+		_, err := f.admin.DeleteTenant(t.Context(), neighbours[0])
+		return err
+	})
+	receipt, err = f.runPurge(f.Nodes[0], neighbours[0], "--force")
+	require.NoError(t, err, "%+v", receipt)
+	assert.Empty(t, f.findObjects(residue.Search{Tenant: receipt.ID}, f.openTarget()))
+	assert.Empty(t, f.listETags(f.openTarget(), layout.OwnershipMarker.FormatKey(receipt.ID)))
 }
 
 // failingWriteStore fails every write after the first remainingCount.

@@ -114,6 +114,10 @@ func (e *erasure) eraseEverywhere(ctx context.Context) error {
 
 // eraseFromNode fails only if the node has neither erased its part nor got a notice.
 func (e *erasure) eraseFromNode(ctx context.Context, node string) error {
+	// `cluster recover` registers a node without a process or a disk, from which the new nodes claim the tenants.
+	if record, err := e.Membership.GetRecord(ctx, node); err == nil && record.Removed && record.URL == "" {
+		return nil
+	}
 	id, err := cluster.Call(ctx, e.Membership, node, eraseMethod, e.id)
 	e.mutex.Lock()
 	if err == nil {

@@ -45,8 +45,9 @@ func ProveRecordsExpired(ctx context.Context, store objectstore.Store, current *
 	if err != nil || !isFinal {
 		return proof.New(layout.DeleteWithTenant, keys...), err
 	}
-	for epoch := uint64(2); epoch <= m.Owner.Epoch; epoch++ {
-		keys = append(keys, GetOwnershipMarkerKey(id, epoch))
+	markerKeys, err := listOwnershipMarkerKeys(ctx, store, id, m.Owner.Epoch)
+	if keys = append(keys, markerKeys...); err != nil {
+		return deletion.Proof{}, err
 	}
 	for object, err := range store.List(ctx, GetBoundPrefix(id), "") {
 		if err != nil {
@@ -55,6 +56,28 @@ func ProveRecordsExpired(ctx context.Context, store objectstore.Store, current *
 		keys = append(keys, object.Key)
 	}
 	return proof.New(layout.DeleteWithTenant, append(keys, getLoadBoundKey(id))...), nil
+}
+
+// listOwnershipMarkerKeys returns the keys of the markers up to lastEpoch. It names the last ones, which a listing may
+// lack, and lists the others, because each `cluster recover` skips a million epochs.
+func listOwnershipMarkerKeys(ctx context.Context, store objectstore.Store, id chain.TenantID, lastEpoch uint64) (keys []string, _ error) {
+	const firstMarkedEpoch, namedCount = 2, 64
+	firstNamedEpoch := max(lastEpoch+1, firstMarkedEpoch+namedCount) - namedCount
+	for epoch := firstNamedEpoch; epoch <= lastEpoch; epoch++ {
+		keys = append(keys, GetOwnershipMarkerKey(id, epoch))
+	}
+	if firstNamedEpoch == firstMarkedEpoch {
+		return keys, nil
+	}
+	for object, err := range store.List(ctx, layout.OwnershipMarker.FormatKey(id), "") {
+		if err != nil {
+			return nil, err
+		}
+		if object.Key < keys[0] {
+			keys = append(keys, object.Key)
+		}
+	}
+	return keys, nil
 }
 
 // storeFinalBound returns false if the tenant has a fallback bound. That could be rolled back, and so replaces nothing.

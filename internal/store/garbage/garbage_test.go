@@ -112,6 +112,19 @@ func TestMarkersGoOnlyBehindABoundThatWasCreatedAsFinal(t *testing.T) {
 	}
 }
 
+func TestExpiryNamesNoMarkerForTheEpochsThatARecoveryHasSkipped(t *testing.T) {
+	store, m := memstore.New(), newLiveManifest()
+	m.DeletedAt, m.ExpiredAt, m.Generations, m.Owner.Epoch = 1, 1, nil, 1_000_004
+	current := createManifest(t, store, m)
+	earlyKey, laterKey := catalog.GetOwnershipMarkerKey(m.Tenant, 2), catalog.GetOwnershipMarkerKey(m.Tenant, m.Owner.Epoch+5)
+	putObjects(t, store, earlyKey, laterKey)
+	records, err := catalog.ProveRecordsExpired(t.Context(), store, current)
+	require.NoError(t, err)
+	require.Less(t, len(records.ListKeys()), 100)
+	require.Subset(t, records.ListKeys(), []string{earlyKey, catalog.GetOwnershipMarkerKey(m.Tenant, m.Owner.Epoch-1)})
+	require.NotContains(t, records.ListKeys(), laterKey)
+}
+
 func TestIndexProvesOnlyReleasedAndVoidPacks(t *testing.T) {
 	stream := chain.StreamID{Node: "node", Number: 1}
 	index := &pack.Index{Epoch: 1, Mark: 5, Seals: []pack.ID{{Epoch: 0, Sequence: 1}}, Runs: []pack.Run{
