@@ -6,4 +6,6 @@
 
 **Cause:** A pack's grace period starts at the recorded time of its release, which a clock that was ahead put in the future. The purge only shortens the period.
 
-**Test:** `TestPurgeErasesAPackThatWasCompactedWhileEveryClockWasAhead`, expected to fail.
+**Fix:** A purge moves such a release to the present, in its own stream and in an abandoned one. The ordinary collector does not: a clock that is behind would then shorten every grace period.
+
+**Test:** `TestPurgeErasesAPackThatWasCompactedWhileEveryClockWasAhead` and `TestPurgeErasesAnAbandonedStreamsPackThatWasCompactedWhileEveryClockWasAhead`.

@@ -76,6 +76,17 @@ func (x *Index) Release(packs map[ID]bool, now chain.Time) {
 	x.Runs = runs
 }
 
+// LimitReleaseTimes moves each release after now, which a clock that was ahead has recorded, to now.
+func (x *Index) LimitReleaseTimes(now chain.Time) (changed bool) {
+	x.Runs = slices.Clone(x.Runs)
+	for index, run := range x.Runs {
+		if run.ReleasedAt > now {
+			x.Runs[index].ReleasedAt, changed = now, true
+		}
+	}
+	return changed
+}
+
 // FindReleased returns the runs that were released at or before deadline.
 func (x *Index) FindReleased(deadline chain.Time) []Run {
 	return slices.DeleteFunc(slices.Clone(x.Runs), func(run Run) bool {

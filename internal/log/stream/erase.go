@@ -20,7 +20,8 @@ import (
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
-// A purge deletes packs by the usual proof, that every tenant in them is compacted. It only shortens the grace period.
+// A purge deletes packs by the usual proof, that every tenant in them is compacted. It only shortens the grace period,
+// and starts that again for a release that a clock has put in the future.
 
 const compactionConcurrency = 16
 
@@ -81,6 +82,10 @@ func (e *Eraser) EraseFromOwnStream(ctx context.Context, tenant chain.TenantID) 
 	var compactionErr error
 	if runs := w.Index().Runs; len(runs) > 0 && (pack.ID{Epoch: runs[0].Epoch, Sequence: runs[0].First}).Compare(lastCandidate) <= 0 {
 		compactionErr = e.CompactStream(ctx)
+		now := e.Clock.Now()
+		w.mutex.Lock()
+		w.index.LimitReleaseTimes(now)
+		w.mutex.Unlock()
 		contextutil.Sleep(ctx, minGrace)
 		if err := (&collector{writer: w, clock: e.Clock, grace: minGrace}).deleteReleasedPacks(ctx); err != nil {
 			return err
@@ -127,10 +132,7 @@ func (e *Eraser) EraseFromOtherStream(ctx context.Context, id chain.StreamID, te
 	var collectionErr error
 	// Epoch 0 is the index by which `cluster recover` has replaced the one that referenced the objects.
 	if err == nil && index.State == pack.StateAbandoned && index.Epoch > 0 {
-		var isDone bool
-		if isDone, collectionErr = CollectAbandoned(ctx, e.Store, id, e.Clock, minGrace, e.CompactedTxid); !isDone && contextutil.Sleep(ctx, minGrace) {
-			_, collectionErr = CollectAbandoned(ctx, e.Store, id, e.Clock, minGrace, e.CompactedTxid)
-		}
+		collectionErr = e.collectAbandonedStream(ctx, id)
 	}
 	objects := storage{e.Store, id}
 	if err = objects.checkPacksLack(ctx, tenant, pack.ID{Epoch: math.MaxUint64}); err == nil {
@@ -140,6 +142,22 @@ func (e *Eraser) EraseFromOtherStream(ctx context.Context, id chain.StreamID, te
 		return errors.Join(err, collectionErr)
 	}
 	return nil
+}
+
+// collectAbandonedStream makes one pass that releases packs, and one that deletes them.
+func (e *Eraser) collectAbandonedStream(ctx context.Context, id chain.StreamID) error {
+	isDone, err := CollectAbandoned(ctx, e.Store, id, e.Clock, minGrace, e.CompactedTxid)
+	if isDone {
+		return err
+	}
+	_, err = storage{e.Store, id}.updateIndex(ctx, func(index *pack.Index) (bool, error) {
+		return index.State == pack.StateAbandoned && index.LimitReleaseTimes(e.Clock.Now()), nil
+	})
+	if err != nil || !contextutil.Sleep(ctx, minGrace) {
+		return err
+	}
+	_, err = CollectAbandoned(ctx, e.Store, id, e.Clock, minGrace, e.CompactedTxid)
+	return err
 }
 
 // checkPacksLack reads the listed packs up to last, and fails at the first one that holds a piece of tenant.
