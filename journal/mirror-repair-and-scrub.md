@@ -22,6 +22,10 @@ The scrub is the same check with the stores exchanged. A schedule derived only f
 
 The mirror process could write its status into the source, but then it needs write access there, and a dead process shows only as an old object. Instead a node asks the processes in `mirror_urls` when the fleet is requested.
 
+## Audit, usage and verification records
+
+No manifest references these objects, so a repair has to tell a lost one from one that a merge has replaced. The `replaces` list of a merged object names only its direct inputs, which is too little for a mirror that is two merges behind. The repair therefore compares records, and copies an object only for a record that the store lacks. It adds none from a cluster that was recovered from the other: a drill's usage would be billed.
+
 ## Leftovers
 
 Recovery compacts what continues each chain, so no manifest needs a copy's packs. They may still hold transactions beyond a missing pack, which is why they were kept. Reading them in each sweep to find their tenants would cost 21,600 GETs for each stream and hour of packs. Recovery has read them already, so it writes one record for each stream with those tenants. A node deletes the packs once each tenant's horizon has passed the recovery. A first version trusted the record alone; in an incomplete copy it can name a stream that the new cluster uses, so the index must also be the one that a recovery writes.

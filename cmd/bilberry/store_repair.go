@@ -20,6 +20,7 @@ func newStoreRepairCommand() *cobra.Command {
 
 The command reads every byte that the manifests of --store reference. It writes only content with the
 checksum that they expect, and no manifest, so it can run beside the nodes, and be killed and repeated.
+Without --tenant it also repairs the audit log, and the usage and verification records.
 With a mirror as --store and the original as --from, it repairs the mirror.
 
 ` + originFlag.getCredentialsHelp(),
@@ -69,14 +70,18 @@ func printRepairReport(command *cobra.Command, report mirror.RepairReport) error
 		action = "would be copied back"
 	}
 	var rows [][]string
-	for _, tenant := range report.Tenants {
-		for _, object := range tenant.Objects {
+	addObjects := func(label string, objects []mirror.ObjectRepair) {
+		for _, object := range objects {
 			outcome := "no intact copy"
 			if object.IsRepaired {
 				outcome = action
 			}
-			rows = append(rows, []string{tenant.Name, fmt.Sprintf("%s: %s, %s", object.Key, object.Code, outcome)})
+			rows = append(rows, []string{label, fmt.Sprintf("%s: %s, %s", object.Key, object.Code, outcome)})
 		}
+	}
+	addObjects("-", report.LogObjects)
+	for _, tenant := range report.Tenants {
+		addObjects(tenant.Name, tenant.Objects)
 		if tenant.Error != "" {
 			rows = append(rows, []string{tenant.Name, tenant.Error})
 		}

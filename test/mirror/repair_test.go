@@ -2,6 +2,7 @@ package mirror_test
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -11,7 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/backup/mirror"
+	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/store/auditstore"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/clusterrecord"
 	"bilberry.dev/bilberry/internal/store/layout"
@@ -82,6 +85,30 @@ func TestRepairBesideRunningNodesEndsTheLossOfEveryMirroredPoint(t *testing.T) {
 	report, err = f.tryRepair()
 	require.NoError(t, err)
 	assert.Empty(t, report.Tenants)
+}
+
+func TestRepairRestoresTheAuditLog(t *testing.T) {
+	f := startPortableFixture(t, devcluster.Options{NodeCount: 1})
+	f.createTenant("shop")
+	var keys []string
+	f.waitUntil(func() error {
+		f.mirrorOnce()
+		if keys = slices.Collect(maps.Keys(f.listETags(f.openTarget(), layout.AuditObject.FormatKey()))); len(keys) == 0 {
+			return errors.New("the mirror has no audit object")
+		}
+		return nil
+	})
+	damageObjects(t, f.openSource(), keys)
+	report, err := f.tryRepair("--tenant", "shop")
+	require.NoError(t, err)
+	assert.Empty(t, report.LogObjects)
+	report, err = f.tryRepair()
+	require.NoError(t, err)
+	assert.NotEmpty(t, report.LogObjects)
+	page, err := auditstore.ReadPage(t.Context(), auditstore.Store{Store: f.openSource(), Kind: layout.AuditObject}, adminapi.AuditQuery{Tenant: "shop"}, "", 10)
+	require.NoError(t, err)
+	assert.Empty(t, page.DamagedObjects)
+	assert.NotEmpty(t, page.Records)
 }
 
 // prepareMirroredImages returns a stopped cluster with an archive, and its mirror.

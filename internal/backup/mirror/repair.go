@@ -22,7 +22,7 @@ import (
 // which a manifest of Store expects at their key, and never a record, so it needs no agreement with running nodes.
 type Repair struct {
 	Store, From objectstore.Store
-	// Tenants selects every tenant of either store if it is empty.
+	// Tenants selects every tenant of either store, and the logs of records, if it is empty.
 	Tenants  []chain.TenantID
 	IsDryRun bool
 }
@@ -36,6 +36,8 @@ type RepairReport struct {
 	CopyReport
 	// Tenants lists, by name, those with a finding.
 	Tenants []TenantRepair `json:"tenants"`
+	// LogObjects has the findings in the audit log, the usage records and the verification records.
+	LogObjects []ObjectRepair `json:"log_objects"`
 }
 
 // TenantRepair has the findings of one tenant.
@@ -59,13 +61,15 @@ type ObjectRepair struct {
 
 // CountObjects returns the numbers of damaged objects with and without an intact copy.
 func (r RepairReport) CountObjects() (repairedCount, unrepairedCount int) {
+	objects := slices.Clone(r.LogObjects)
 	for _, tenant := range r.Tenants {
-		for _, object := range tenant.Objects {
-			if object.IsRepaired {
-				repairedCount++
-			} else {
-				unrepairedCount++
-			}
+		objects = append(objects, tenant.Objects...)
+	}
+	for _, object := range objects {
+		if object.IsRepaired {
+			repairedCount++
+		} else {
+			unrepairedCount++
 		}
 	}
 	return repairedCount, unrepairedCount
@@ -73,7 +77,8 @@ func (r RepairReport) CountObjects() (repairedCount, unrepairedCount int) {
 
 // Run checks every byte of the selected tenants. The failure of one tenant is only in the report.
 func (r Repair) Run(ctx context.Context) (RepairReport, error) {
-	if err := r.checkStores(ctx); err != nil {
+	isSameCluster, err := r.checkStores(ctx)
+	if err != nil {
 		return RepairReport{}, err
 	}
 	ids, err := r.listTenants(ctx)
@@ -81,7 +86,7 @@ func (r Repair) Run(ctx context.Context) (RepairReport, error) {
 		return RepairReport{}, err
 	}
 	checker := &objectChecker{copier: newCopier(r.From, r.Store), isDryRun: r.IsDryRun}
-	report := RepairReport{IsDryRun: r.IsDryRun, TenantCount: len(ids), Tenants: []TenantRepair{}}
+	report := RepairReport{IsDryRun: r.IsDryRun, TenantCount: len(ids), Tenants: []TenantRepair{}, LogObjects: []ObjectRepair{}}
 	var mutex sync.Mutex
 	err = parallel.ForEach(ctx, ids, tenantConcurrency, func(ctx context.Context, id chain.TenantID) error {
 		result := TenantRepair{ID: id}
@@ -100,11 +105,15 @@ func (r Repair) Run(ctx context.Context) (RepairReport, error) {
 	})
 	report.CheckedObjectCount, report.CheckedBytes = checker.checkedCount.Load(), checker.checkedBytes.Load()
 	report.CopyReport = checker.getReport()
+	if err == nil && len(r.Tenants) == 0 {
+		err = r.repairLogs(ctx, isSameCluster, &report)
+	}
 	return report, err
 }
 
 // checkStores accepts a store without a cluster record, such as an emptied bucket, if it has tenants.
-func (r Repair) checkStores(ctx context.Context) error {
+// isSameCluster is false if one store may be a cluster that was recovered from the other, such as a drill.
+func (r Repair) checkStores(ctx context.Context) (isSameCluster bool, _ error) {
 	var records [2]clusterrecord.Stored
 	for index, store := range []objectstore.Store{r.Store, r.From} {
 		var err error
@@ -112,23 +121,24 @@ func (r Repair) checkStores(ctx context.Context) error {
 			err = catalog.CheckHasTenants(ctx, store)
 		}
 		if err != nil {
-			return fmt.Errorf("%s: %w", []string{"--store", "--from"}[index], err)
+			return false, fmt.Errorf("%s: %w", []string{"--store", "--from"}[index], err)
 		}
 	}
 	own, other := records[0], records[1]
 	isRelated := own.ClusterID == "" || other.ClusterID == "" || own.ClusterID == other.ClusterID ||
 		own.FormerClusterID == other.ClusterID || other.FormerClusterID == own.ClusterID
+	isSameCluster = own.ClusterID == other.ClusterID || own.ClusterID == "" && other.FormerClusterID == ""
 	switch {
 	case !isRelated:
-		return failure.Errorf(failure.Conflict, "--from belongs to cluster %s, expected a mirror or copy of cluster %s",
+		return false, failure.Errorf(failure.Conflict, "--from belongs to cluster %s, expected a mirror or copy of cluster %s",
 			other.ClusterID, own.ClusterID)
 	case r.IsDryRun:
-		return nil
+		return isSameCluster, nil
 	case own.State != "" && !isMirrorable(own.State):
-		return failure.Errorf(failure.Conflict, "the state of --store is %s, expected %s or %s",
+		return false, failure.Errorf(failure.Conflict, "the state of --store is %s, expected %s or %s",
 			own.State, clusterrecord.StateActive, clusterrecord.StateMirror)
 	}
-	return objectstore.CheckRequirements(ctx, r.Store)
+	return isSameCluster, objectstore.CheckRequirements(ctx, r.Store)
 }
 
 func (r Repair) listTenants(ctx context.Context) ([]chain.TenantID, error) {
