@@ -46,7 +46,7 @@ is the current month, in UTC. With --store it reads a bucket or a mirror, and ne
 
 func reportUsage(ctx context.Context, command *cobra.Command, readPage usagePageReader) (commandOutput, error) {
 	from, to, periodErr := parsePeriodFlags(command)
-	name, nameErr := parseNameFlag(command, "tenant")
+	name, nameErr := parseTenantFlag(command)
 	prefix, prefixErr := parseNameFlag(command, "prefix")
 	if err := cmp.Or(periodErr, nameErr, prefixErr); err != nil {
 		return commandOutput{}, err

@@ -43,6 +43,15 @@ func parsePeriodFlags(command *cobra.Command) (from, to *time.Time, _ error) {
 	return from, to, nil
 }
 
+// parseTenantFlag refuses a --tenant that no tenant can have as its name, whose report would be empty.
+func parseTenantFlag(command *cobra.Command) (string, error) {
+	name, err := parseNameFlag(command, "tenant")
+	if name != "" {
+		err = catalog.ValidateName(name)
+	}
+	return name, err
+}
+
 // parseNameFlag returns "" for an absent flag.
 func parseNameFlag(command *cobra.Command, name string) (string, error) {
 	value := command.Flag(name).Value.String()

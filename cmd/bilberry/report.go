@@ -49,7 +49,7 @@ Times are inclusive. With --store it reads a bucket or a mirror, and needs no no
 
 func reportVerifications(ctx context.Context, command *cobra.Command, readPage verificationPageReader, pageSize int) (commandOutput, error) {
 	from, to, periodErr := parsePeriodFlags(command)
-	name, nameErr := parseNameFlag(command, "tenant")
+	name, nameErr := parseTenantFlag(command)
 	if err := cmp.Or(periodErr, nameErr); err != nil {
 		return commandOutput{}, err
 	}

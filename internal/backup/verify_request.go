@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -34,7 +35,7 @@ func (t *Tenant) VerifyRange(ctx context.Context, fromTxid, toTxid chain.Txid) (
 		return Report{}, failure.Errorf(failure.PointExpired, "to_txid is %d, but the backup of tenant %q starts at txid %d", toTxid, initial.Name, oldestTxid)
 	}
 	head, _ := t.StoredHead()
-	defer func() { t.recordVerifyCall(ctx, head, report, err) }()
+	defer func() { t.recordVerifyCall(ctx, txids, head, report, err) }()
 	var history *repair.HistoryRequest
 	err = t.runExplicit(ctx, nil, func(context.Context) error {
 		history = t.history.RequestCheck(txids)
@@ -61,15 +62,22 @@ func (t *Tenant) VerifyRange(ctx context.Context, fromTxid, toTxid chain.Txid) (
 	return t.reporter.CompleteReport(ctx, check.Findings)
 }
 
-// recordVerifyCall records the outcome of a request, which has checked the backup at least up to head.
-func (t *Tenant) recordVerifyCall(ctx context.Context, head chain.Position, report Report, err error) {
+// recordVerifyCall records the outcome of a request, which has checked txids, and the latest path at least up to head.
+func (t *Tenant) recordVerifyCall(ctx context.Context, txids chain.Range, head chain.Position, report Report, err error) {
+	check, remarks := adminapi.CheckVerifyCall, []string(nil)
+	if txids != repair.AllTxids {
+		check, remarks = adminapi.CheckVerifyRange, []string{fmt.Sprintf("only for txids %d to %d and the latest", txids.FromTxid, min(txids.ToTxid, max(head.Txid, txids.FromTxid)))}
+	}
+	for _, lost := range report.Lost {
+		remarks = append(remarks, fmt.Sprintf("txids %d to %d are lost", lost.FromTxid, lost.ToTxid))
+	}
 	if err == nil && len(report.Damaged) > 0 {
 		first := report.Damaged[0]
 		err = failure.Errorf(first.Code, "the count of damaged objects is %d, and the first is: %s", len(report.Damaged), first.Message)
 	} else if err == nil && !report.Protected {
 		err = failure.Errorf(failure.ObjectMissing, "the chain is broken, and could not be repaired")
 	}
-	t.resources.RecordRestore(scheduler.WithClass(ctx, scheduler.Explicit), adminapi.CheckVerifyCall, head.Txid, head, err)
+	t.resources.RecordRestore(scheduler.WithClass(ctx, scheduler.Explicit), check, head.Txid, head, err, remarks...)
 }
 
 // RecoverFromManifest ends a loss as far as the segments of encodedCopy, a stored copy of the manifest, allow.

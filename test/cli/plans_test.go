@@ -38,6 +38,7 @@ func TestUsageAndVerificationsFromANodeAndFromTheStore(t *testing.T) {
 		require.NotEmpty(t, checks)
 		assert.Equal(t, "ok", checks[len(checks)-1].Result)
 		assert.Contains(t, s.run(arguments...), checks[len(checks)-1].Checksum.String())
+		s.requireFailure(2, "is invalid", append([]string{"report", "verifications", "--tenant", "id:" + latest.ID.String()}, location...)...)
 	}
 	s.requireFailure(2, "expected at most to_time", "usage", "--since", "1h ago", "--until", "2h ago")
 }

@@ -1,6 +1,7 @@
 package lifecycle_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -117,5 +118,39 @@ func TestVerificationsListScheduledRequestedAndFailedChecks(t *testing.T) {
 				return check.Check == expected && check.Result == string(failure.ObjectMissing) && check.Checksum == chain.Checksum{}
 			}), "%s in %+v", expected, page.Verifications)
 		}
+	})
+}
+
+func TestVerificationOfAVerifyCallStatesItsRangeAndTheLostTxids(t *testing.T) {
+	settings := config.Default()
+	settings.GCGrace = 5 * time.Second
+	runWithSettings(t, settings, func(f *fixture) {
+		f.createTenant(3)
+		getLastCheck := func() adminapi.Verification {
+			page, err := f.admin.ListVerifications(f.ctx, adminapi.VerificationQuery{Name: name}, "", 1000)
+			require.NoError(f.t, err)
+			return page.Verifications[len(page.Verifications)-1]
+		}
+		f.requireSuccess(f.admin.VerifySelection(f.ctx, name, adminapi.VerifyRequest{FromTxid: new(chain.Txid(1)), ToTxid: new(chain.Txid(2))}))
+		check := getLastCheck()
+		require.Equal(f.t, []any{adminapi.CheckVerifyRange, "only for txids 1 to 2 and the latest"}, []any{check.Check, check.Message})
+
+		f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
+		time.Sleep(3 * time.Minute) // No log or pack can then replace the segments.
+		f.damageObjects("delete", f.listKeys(manifest.KindSegment)...)
+		f.requireSuccess(f.admin.VerifyTenant(f.ctx, name))
+		result, err := f.admin.VerifyTenant(f.ctx, name)
+		require.NoError(f.t, err)
+		require.True(f.t, result.OK)
+		require.NotEmpty(f.t, result.Lost)
+		check = getLastCheck()
+		require.Equal(f.t, adminapi.CheckVerifyCall, check.Check)
+		require.Contains(f.t, check.Message, fmt.Sprintf("txids %d to %d are lost", result.Lost[0].FromTxid, result.Lost[0].ToTxid))
+
+		idAsName := "id:" + f.id.String()
+		_, err = f.admin.ListVerifications(f.ctx, adminapi.VerificationQuery{Name: idAsName}, "", 10)
+		f.requireCode(failure.InvalidRequest, err)
+		_, err = f.admin.ListUsage(f.ctx, adminapi.UsageQuery{Name: idAsName}, "", 10)
+		f.requireCode(failure.InvalidRequest, err)
 	})
 }

@@ -18,6 +18,8 @@ const (
 	CheckObjects VerificationCheck = "objects"
 	// CheckVerifyCall is a whole verify call, whose restores have records of their own.
 	CheckVerifyCall VerificationCheck = "verify"
+	// CheckVerifyRange is a verify call for the txids that its message names, and for the latest one.
+	CheckVerifyRange VerificationCheck = "verify_range"
 )
 
 // VerificationPassed is the Result of a check without an error.

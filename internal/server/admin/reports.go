@@ -7,6 +7,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/server/gateway"
+	"bilberry.dev/bilberry/internal/store/catalog"
 )
 
 // ReportBackend reads the logs of all nodes.
@@ -23,6 +24,9 @@ func (h *Handler) listReportEndpoints() []gateway.Endpoint {
 			Serve: h.routeToOwner(h.limitOperations(h.serveTenantUsage))},
 		{Pattern: "GET /v1/verifications", Name: "list_verifications", Role: viewer, Query: withPeriod("tenant", "cursor", "limit"),
 			Serve: func(c *gateway.Call) error {
+				if err := checkTenantParameter(c); err != nil {
+					return err
+				}
 				return h.serveVerifications(c, adminapi.VerificationQuery{Name: c.Query.Get("tenant")})
 			}},
 		{Pattern: "GET /v1/tenants/{name}/verifications", Name: "list_tenant_verifications", Role: viewer, Query: withPeriod("cursor", "limit"),
@@ -47,7 +51,18 @@ func parsePeriod(c *gateway.Call) (from, to *time.Time, _ error) {
 	return from, to, cmp.Or(fromErr, toErr)
 }
 
+// checkTenantParameter refuses a value that no tenant can have as its name, whose report would be empty.
+func checkTenantParameter(c *gateway.Call) error {
+	if name := c.Query.Get("tenant"); name != "" {
+		return catalog.ValidateName(name)
+	}
+	return nil
+}
+
 func (h *Handler) serveUsage(c *gateway.Call) (err error) {
+	if err := checkTenantParameter(c); err != nil {
+		return err
+	}
 	query := adminapi.UsageQuery{Name: c.Query.Get("tenant"), Prefix: c.Query.Get("prefix")}
 	if query.FromTime, query.ToTime, err = parsePeriod(c); err != nil {
 		return err

@@ -835,7 +835,7 @@ components:
               tenant: *string
               tenant_id: *hex
               node: *string
-              check: {type: string, enum: [restore, page_sample, objects, verify]}
+              check: {type: string, enum: [restore, page_sample, objects, verify, verify_range]}
               requested: *boolean
               txid: {type: integer}
               checksum: *hex
