@@ -423,3 +423,23 @@ func TestRestoreThatReadTheManifestBeforeAPurgeResolvesNoTimeWithoutItsUncertain
 		f.requireCode(failure.PointExpired, err)
 	})
 }
+
+func TestAuditLogHasAPurgeByIDUnderItsNameAndNoDoubleQuotedString(t *testing.T) {
+	settings := config.Default()
+	settings.AuditAdminTokenSQL = true
+	runWithSettings(t, settings, func(f *fixture) {
+		status, err := f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{TenantSettings: adminapi.TenantSettings{DoubleQuotedStrings: new(true)}})
+		require.NoError(t, err)
+		f.requireSuccess(f.admin.ExecuteSQL(f.ctx, name, `CREATE TABLE "people" AS SELECT "Ada Lovelace" AS email`))
+		f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
+		f.requireSuccess(f.admin.PurgeTenant(f.ctx, "id:"+status.ID.String(), confirmedPurge))
+		page, err := f.admin.ReadAuditLog(f.ctx, adminapi.AuditQuery{Tenant: name}, "", 100)
+		require.NoError(t, err)
+		var text strings.Builder
+		for _, record := range page.Records {
+			fmt.Fprintln(&text, record.Action, record.Outcome, string(record.Details))
+		}
+		requireAnyPart(t, []string{text.String()}, "purge started", "purge ok", "people")
+		require.NotContains(t, text.String(), "Lovelace")
+	})
+}

@@ -34,6 +34,7 @@ func (h *Handler) servePurge(c *gateway.Call) error {
 	if err := c.CheckExpectedID(planned.Tenant); err != nil {
 		return err
 	}
+	c.SetResolvedName(planned.Name)
 	if request.IsDryRun {
 		return c.WriteResult(h.backend.PurgeTenant(c.GetContext(), planned, request))
 	}

@@ -174,3 +174,6 @@ func (c *Call) cutPoint() {
 		c.TenantName, c.PointText, c.Endpoint = name, new(point), &route
 	}
 }
+
+// SetResolvedName gives the audit records of a call that no owner serves the name of its tenant, which the path may lack.
+func (c *Call) SetResolvedName(name string) { c.resolvedName = name }

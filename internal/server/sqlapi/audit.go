@@ -1,6 +1,9 @@
 package sqlapi
 
 import (
+	"slices"
+	"strings"
+
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/server/gateway"
 	"bilberry.dev/bilberry/internal/sqlite/sqlscript"
@@ -14,6 +17,13 @@ func (h *Handler) isAudited(c *gateway.Call) bool {
 	return c.Identity.HasHolder() || c.Identity.Admin && h.gateway.Config.AuditAdminTokenSQL
 }
 
+// mayAllowDoubleQuotedStrings is true for a past point, which has the setting of its time.
+func mayAllowDoubleQuotedStrings(c *gateway.Call, tenant Tenant) bool {
+	status, err := tenant.GetStatus(c.GetContext())
+	isAllowed := status.Settings.DoubleQuotedStrings
+	return err != nil || c.PointText != nil || isAllowed == nil || *isAllowed
+}
+
 // auditStatements records the distinct statements of a request before any runs. The log outlasts
 // a purge, and viewers read it, so it has neither their strings and blobs nor their arguments.
 func (h *Handler) auditStatements(c *gateway.Call, tenant Tenant, statements []string) error {
@@ -22,8 +32,9 @@ func (h *Handler) auditStatements(c *gateway.Call, tenant Tenant, statements []s
 	}
 	var distinct []string
 	isListed, byteCount := map[string]bool{}, 0
+	hasQuotedStrings := slices.ContainsFunc(statements, func(sql string) bool { return strings.Contains(sql, `"`) }) && mayAllowDoubleQuotedStrings(c, tenant)
 	for _, sql := range statements {
-		if sql = sqlscript.RedactLiterals(sql); isListed[sql] {
+		if sql = sqlscript.RedactLiterals(sql, hasQuotedStrings); isListed[sql] {
 			continue
 		}
 		if byteCount += len(sql); byteCount > maxAuditedSQLBytes {

@@ -15,6 +15,13 @@ func TestRedactLiteralsKeepsNamesAndNumbers(t *testing.T) {
 		"DROP TABLE IF EXISTS main.'orders'; DELETE FROM 'users'":                 "DROP TABLE IF EXISTS main.'orders'; DELETE FROM 'users'",
 		"UPDATE OR IGNORE 'users' SET a = a IS DISTINCT FROM 'secret'":            "UPDATE OR IGNORE 'users' SET a = a IS DISTINCT FROM ?",
 	} {
-		assert.Equal(t, expected, sqlscript.RedactLiterals(sql))
+		assert.Equal(t, expected, sqlscript.RedactLiterals(sql, false))
+		assert.Equal(t, expected, sqlscript.RedactLiterals(sql, true))
 	}
+}
+
+func TestRedactLiteralsOmitsWhatMayBeADoubleQuotedString(t *testing.T) {
+	sql := `UPDATE "users" SET "email" = "secret" WHERE "users"."id" IN ("a", lower("b"))`
+	assert.Equal(t, `UPDATE "users" SET "email" = "?" WHERE "users"."id" IN ("?", lower("?"))`, sqlscript.RedactLiterals(sql, true))
+	assert.Equal(t, sql, sqlscript.RedactLiterals(sql, false))
 }

@@ -56,6 +56,9 @@ func readManifestByName(
 	if err != nil {
 		return nil, err
 	}
+	if current.Manifest.IsPurged() {
+		return nil, failure.Errorf(failure.TenantNotFound, "tenant %q was deleted and purged", name)
+	}
 	if current.Manifest.IsTombstone() {
 		return nil, failure.Errorf(failure.TenantNotFound, "tenant %q was deleted and its backup has expired", name)
 	}
