@@ -60,6 +60,7 @@ func NewDefaultOptions() Options {
 				history.KindRead, history.KindExport, history.KindPosition, history.KindDownload, history.KindResolve, history.KindFork,
 				history.KindRestoreInPlace, history.KindSnapshot, history.KindCompact, history.KindVerify, history.KindMove,
 				history.KindPastRead, history.KindDiff, history.KindCommits, history.KindReset,
+				history.KindRevert, history.KindRestoreTable, history.KindMark, history.KindMarks,
 			},
 		},
 	}

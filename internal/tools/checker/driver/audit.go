@@ -17,7 +17,7 @@ func (d *Driver) Audit(ctx context.Context) error {
 	if err := visitConcurrently(d.failedForks, func(name string) error { return d.adoptFork(ctx, name) }); err != nil {
 		return err
 	}
-	if err := visitConcurrently(d.listTenants(), func(t *tenant) error { return d.auditTenant(ctx, t) }); err != nil {
+	if err := visitConcurrently(append(d.listTenants(), d.expiring), func(t *tenant) error { return d.auditTenant(ctx, t) }); err != nil {
 		return err
 	}
 	d.Recorder.Record(&history.Event{Kind: history.KindAudit, Start: start})
@@ -47,6 +47,9 @@ func (d *Driver) adoptFork(ctx context.Context, name string) error {
 }
 
 func (d *Driver) auditTenant(ctx context.Context, t *tenant) error {
+	if t == d.expiring {
+		return d.auditExpiringTenant(ctx)
+	}
 	resolve := d.restorePoint
 	if !t.isDeleted.Load() {
 		if err := d.auditLiveTenant(ctx, t); err != nil {
@@ -55,7 +58,7 @@ func (d *Driver) auditTenant(ctx context.Context, t *tenant) error {
 		resolve = d.resolvePoint
 	}
 	// Restoring the latest point raises commitTxid to a deleted tenant's last txid.
-	points := []history.Point{{}, newTxidPoint(t.commitTxid)}
+	points := append(t.listMarkPoints(), history.Point{}, newTxidPoint(t.commitTxid))
 	for _, target := range d.damagedTargets {
 		if target.tenant == t {
 			points = append(points, target.point)
@@ -90,7 +93,7 @@ func (d *Driver) auditLiveTenant(ctx context.Context, t *tenant) error {
 }
 
 // requireAnswers repeats the request for each point until it succeeds or names a damaged object.
-func (d *Driver) requireAnswers(ctx context.Context, t *tenant, send func(context.Context, *tenant, history.Point) *history.Event, points ...history.Point) error {
+func (d *Driver) requireAnswers(ctx context.Context, t *tenant, send pointRequest, points ...history.Point) error {
 	return visitConcurrently(points, func(point history.Point) error {
 		d.auditSlots <- struct{}{}
 		defer func() { <-d.auditSlots }()

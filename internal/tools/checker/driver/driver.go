@@ -38,6 +38,8 @@ type Driver struct {
 	client     *http.Client
 	sequence   atomic.Int64
 	auditSlots chan struct{}
+	// expiring has a short retention. It is set by CreateTenants.
+	expiring *tenant
 
 	mutex          sync.Mutex
 	nodes          []devcluster.NodeInfo
@@ -100,7 +102,7 @@ func (d *Driver) excludeUnreadyNodes(ctx context.Context) {
 }
 
 func (d *Driver) addTenant(name string, baseTxid int64) *tenant {
-	added := &tenant{name: name, baseTxid: baseTxid, backupTxid: baseTxid, commitTxid: baseTxid, acknowledged: map[int64]bool{}}
+	added := newTenant(name, baseTxid)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.tenants = append(d.tenants, added)

@@ -29,6 +29,8 @@ type storedObject struct {
 
 func encodePoint(point history.Point) url.Values {
 	switch {
+	case point.Mark != "":
+		return url.Values{"mark": {point.Mark}}
 	case point.Txid != nil:
 		return url.Values{"txid": {strconv.FormatInt(*point.Txid, 10)}}
 	case point.Timestamp != nil:

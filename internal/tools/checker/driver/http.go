@@ -30,6 +30,9 @@ func (d *Driver) sendRequest(ctx context.Context, node devcluster.NodeInfo, meth
 		return nil, nil, err
 	}
 	request.Header.Set("Authorization", "Bearer "+d.Cluster.AdminToken)
+	if preference, isSet := ctx.Value(preferenceKey{}).(string); isSet {
+		request.Header.Set("Prefer", preference)
+	}
 	response, err := d.client.Do(request)
 	if err != nil {
 		return nil, nil, err

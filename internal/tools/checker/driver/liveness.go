@@ -86,6 +86,9 @@ func visitConcurrently[T any](elements []T, visit func(T) error) error {
 // CreateTenants creates or imports the initial tenants. It must precede every other call.
 func (d *Driver) CreateTenants(ctx context.Context, count int) error {
 	d.initialCount = count
+	if err := d.createExpiringTenant(ctx); err != nil {
+		return err
+	}
 	return visitConcurrently(make([]struct{}, count), func(struct{}) error {
 		return d.WaitUntil(ctx, "", "a tenant is created", func() error { return d.createTenant(ctx) })
 	})

@@ -26,6 +26,8 @@ type Load struct {
 
 type tenantRequest func(context.Context, *tenant) *history.Event
 
+type pointRequest func(context.Context, *tenant, history.Point) *history.Event
+
 // clientGroup is a set of clients that send one kind of request.
 type clientGroup struct {
 	send        tenantRequest
@@ -40,6 +42,7 @@ func (d *Driver) listClientGroups(load Load) []clientGroup {
 	drawLiveTenant := func() *tenant { return drawElement(d.newRandom(), d.listLiveTenants()) }
 	// The first tenant's generations grow long enough for the higher compaction levels.
 	drawOtherThanFirst := func() *tenant { return d.drawSkewedFrom(d.listLiveTenants()[1:]) }
+	getExpiringTenant := func() *tenant { return d.expiring }
 	return []clientGroup{
 		{d.sendWrite, load.WriteRate, writerCount, d.drawSkewedTenant},
 		{d.sendRead, load.WriteRate / 2, writerCount, d.drawSkewedTenant},
@@ -61,10 +64,19 @@ func (d *Driver) listClientGroups(load Load) []clientGroup {
 		{d.forkTenant, 0.4, 3, drawLiveTenant},
 		{d.resetFork, 1, 3, drawLiveTenant},
 		{d.listGenerations, 1, 2, d.drawSkewedTenant},
+		{d.revertCommits, 1, 3, d.drawSkewedTenant},
+		{d.restoreTable, 0.5, 3, d.drawSkewedTenant},
+		{d.repeatUndo, 1, 2, d.drawSkewedTenant},
+		{d.bindRandomPoint(d.createMark), 0.5, 2, drawLiveTenant},
+		{d.readMark, 1, 2, drawLiveTenant},
+		{d.writeAfterRead, 2, 1, getExpiringTenant},
+		{d.snapshotTenant, 0.3, 1, getExpiringTenant},
+		{d.markLatestPoint, 0.2, 1, getExpiringTenant},
+		{d.readMark, 1, 2, getExpiringTenant},
 	}
 }
 
-func (d *Driver) bindRandomPoint(send func(context.Context, *tenant, history.Point) *history.Event) tenantRequest {
+func (d *Driver) bindRandomPoint(send pointRequest) tenantRequest {
 	return func(ctx context.Context, t *tenant) *history.Event { return send(ctx, t, t.drawPoint(d.newRandom())) }
 }
 

@@ -66,8 +66,11 @@ func (d *Driver) sendBatch(ctx context.Context, t *tenant, event history.Event, 
 	}
 	body := jsonObject{"requests": []jsonObject{{"type": "batch", "batch": jsonObject{"steps": steps}}, {"type": "close"}}}
 	database := t.name
-	for _, values := range encodePoint(event.Point) {
-		database += "@" + values[0]
+	for parameter, values := range encodePoint(event.Point) {
+		if database += "@"; parameter == "mark" {
+			database += "mark:"
+		}
+		database += values[0]
 	}
 	path := "/db/" + database + "/v3/pipeline"
 	return d.recordCall(t, event, func(event *history.Event) error {

@@ -34,6 +34,13 @@ type tenant struct {
 	answerTxids []int64
 	// clockOffset estimates the owner's closed time minus the local clock.
 	clockOffset time.Duration
+	markPoints  []history.Point
+	// undoRequests are the reverts and table restores that were not refused.
+	undoRequests []history.Event
+}
+
+func newTenant(name string, baseTxid int64) *tenant {
+	return &tenant{name: name, baseTxid: baseTxid, backupTxid: baseTxid, commitTxid: baseTxid, acknowledged: map[int64]bool{}}
 }
 
 func (t *tenant) observeEvent(event *history.Event) {
@@ -49,6 +56,8 @@ func (t *tenant) observeEvent(event *history.Event) {
 		t.acknowledged[reply.Txid] = true
 	case history.KindRestoreInPlace:
 		t.comparableTxids = append(t.comparableTxids, reply.Txid, reply.UndoTxid+1)
+	case history.KindMark:
+		t.markPoints = append(t.markPoints, history.Point{Mark: event.Name, Txid: &reply.Txid})
 	case history.KindExport, history.KindFork:
 		t.comparableTxids = append(t.comparableTxids, reply.Txid)
 	}

@@ -36,6 +36,12 @@ const (
 	KindDelete         Kind = "delete"
 	KindGenerations    Kind = "generations"
 	KindRemoveNode     Kind = "remove_node"
+	KindRevert         Kind = "revert"
+	KindRestoreTable   Kind = "restore_table"
+	KindMark           Kind = "mark"
+	KindMarks          Kind = "marks"
+
+	KindShortenRetention Kind = "shorten_retention"
 )
 
 // The kinds that are not requests.
@@ -101,7 +107,8 @@ type Event struct {
 	FromTxid int64 `json:"from_txid,omitempty"`
 	// SourceTxid is the txid of its source to which a fork is reset.
 	SourceTxid int64 `json:"source_txid,omitempty"`
-	// Name is that of the fork, destination or removed node, fault, damage action or liveness condition.
+	Undo       Undo  `json:"undo,omitzero"`
+	// Name is that of the fork, mark, destination or removed node, fault, damage action or liveness condition.
 	Name       string     `json:"name,omitempty"`
 	Key        string     `json:"key,omitempty"`
 	FaultClass FaultClass `json:"fault_class,omitempty"`
@@ -149,6 +156,8 @@ func (e *Event) String() string {
 type Point struct {
 	Txid      *int64     `json:"txid,omitempty"`
 	Timestamp *time.Time `json:"timestamp,omitempty"`
+	// Mark, if not empty, is sent in place of Txid, which the creation of that mark has returned.
+	Mark string `json:"mark,omitempty"`
 }
 
 // The error codes that the checker interprets. CodeTransport is its own, for a request without a reply.
@@ -161,6 +170,7 @@ const (
 	CodePointExpired       = "point_expired"
 	CodeTimestampUncertain = "timestamp_uncertain"
 	CodeTenantNotFound     = "tenant_not_found"
+	CodeNotFound           = "not_found"
 	CodeObjectMissing      = "object_missing"
 	CodeObjectCorrupt      = "object_corrupt"
 )

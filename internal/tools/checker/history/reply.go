@@ -9,13 +9,15 @@ import (
 type Reply struct {
 	// Receipt is the state that was read, committed or selected.
 	Receipt
-	// UndoTxid is the last txid before an in-place restore.
+	// UndoTxid is the last txid before an in-place restore, a revert or a table restore.
 	UndoTxid int64 `json:"undo_txid,omitempty"`
 	// Ledger holds the latest writes in the state, newest first.
 	Ledger      []LedgerRow  `json:"ledger,omitempty"`
 	File        *File        `json:"file,omitempty"`
 	CommitLog   *CommitLog   `json:"commit_log,omitempty"`
 	Diff        Diff         `json:"diff,omitzero"`
+	UndoCounts  UndoCounts   `json:"undo_counts,omitzero"`
+	Marks       []Mark       `json:"marks,omitempty"`
 	Status      *Status      `json:"status,omitempty"`
 	Generations []Generation `json:"generations,omitempty"`
 	Damaged     []Error      `json:"damaged,omitempty"`
@@ -48,6 +50,8 @@ type File struct {
 	// ByteHash covers the bytes, and ContentHash the schema and rows.
 	ByteHash    string `json:"byte_hash"`
 	ContentHash string `json:"content_hash"`
+	// NoteHash covers the table that reverts change.
+	NoteHash string `json:"note_hash"`
 	// Problem is the reason why SQLite rejects the file.
 	Problem string `json:"problem,omitempty"`
 }
@@ -67,6 +71,11 @@ type Status struct {
 	Lost       Ranges    `json:"lost,omitempty"`
 
 	SnapshotPendingSince *time.Time `json:"snapshot_pending_since,omitempty"`
+}
+
+// HasExpired reports whether txid precedes every restorable and lost one.
+func (s *Status) HasExpired(txid int64) bool {
+	return len(s.Restorable) > 0 && txid < s.Restorable[0].FromTxid && !s.Lost.Contains(txid)
 }
 
 // Range is an inclusive range of txids.

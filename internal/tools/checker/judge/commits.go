@@ -98,6 +98,8 @@ func (t *tenant) checkListedCommit(event *history.Event, commit history.Commit) 
 		t.addViolation(CheckCommitLog, "%s has txid %d, which %+v does not select", event, commit.Txid, query)
 	case transaction.isKind(history.KindRestoreInPlace, history.KindReset):
 		t.addViolation(CheckCommitLog, "%s claims row counts for txid %d, which is %s", event, commit.Txid, transaction.request)
+	case transaction.mayBeUndo:
+		t.checkListedUndo(event, commit)
 	case transaction.state != nil:
 		var expected history.Summary // of a VACUUM
 		if isWrite {

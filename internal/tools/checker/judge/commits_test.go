@@ -28,7 +28,7 @@ func (f *fixture) addCommitLog() *history.CommitLog {
 func TestExactCommitLogPasses(t *testing.T) {
 	f := newFixture(t)
 	first := f.addCommitLog().Commits[0]
-	require.Equal(t, []string{"item", "ledger", "total"}, first.SchemaTables)
+	require.Equal(t, []string{"item", "ledger", "note", "total"}, first.SchemaTables)
 	require.Contains(t, first.Tables, history.RowCounts{Name: "ledger", Inserted: 1})
 	report := f.buildReport()
 	require.Empty(t, report.Violations)

@@ -171,7 +171,7 @@ func (t *tenant) findFinalStatus() *history.Event {
 // checkFinalRanges compares the final status with the later restores.
 func (t *tenant) checkFinalRanges() {
 	last := t.findFinalStatus()
-	if last == nil {
+	if last == nil || t.isExpiring() {
 		return
 	}
 	status := last.Reply.Status

@@ -10,6 +10,10 @@
 //     without an expected content.
 //   - commit_log: Each listing has exactly the commits that its filter selects, up to the last acknowledged one,
 //     with the row counts of the replayed SQL.
+//   - undo: A revert or table restore is one transaction with the model's rows and counts, so it keeps later writes.
+//     Its repetitions with one attempt id commit at most once, and have one reply.
+//   - mark: An acknowledged mark stays listed and never moves. It restores its txid, also after the history around it
+//     has expired.
 //   - position: backup_txid never decreases, never exceeds commit_txid, and after sync covers all earlier commits.
 //   - timestamp: The answer committed at or before the timestamp, and the next txid after it.
 //   - restorable: A published point fails only on damaged data or during a store fault, and leaves no file.

@@ -38,6 +38,9 @@ func getCommittedTxid(event *history.Event) (int64, bool) {
 	if isAcknowledgedKind(event, history.KindRestoreInPlace, history.KindReset) {
 		return event.Reply.UndoTxid + 1, true
 	}
+	if isUndo(event) {
+		return event.Reply.Txid, event.IsAcknowledged() && event.Reply.Txid != 0
+	}
 	return event.Reply.Txid, isAcknowledgedKind(event, history.KindWrite)
 }
 

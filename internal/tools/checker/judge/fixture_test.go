@@ -78,7 +78,7 @@ func (f *fixture) addFile(kind history.Kind, txid int64) *history.Event {
 	state, event := f.states[txid], f.addReceipt(kind, txid)
 	state.IsHashRequired = true
 	require.NoError(f.t, model.Replay(f.states[0]))
-	event.Reply.Ledger, event.Reply.File = state.GetLedger(), &history.File{ByteHash: state.ContentHash, ContentHash: state.ContentHash}
+	event.Reply.Ledger, event.Reply.File = state.GetLedger(), &history.File{ByteHash: state.ContentHash, ContentHash: state.ContentHash, NoteHash: state.Notes.ComputeHash()}
 	return event
 }
 

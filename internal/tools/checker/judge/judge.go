@@ -49,7 +49,7 @@ func judgeEvents(header history.Header, events []*history.Event) (*Report, error
 		a.report.countEvent(event)
 	}
 	a.report.OverlappingDamageCount = history.CountOverlappingDamage(events)
-	a.buildTenants(events)
+	a.buildTenants(a.mergeAttempts(events))
 	// A fork's events also describe its source's txids, so each pass covers all tenants.
 	a.runPasses((*tenant).collectFacts, (*tenant).buildStates, (*tenant).requireHashes, (*tenant).requireRowHashes,
 		(*tenant).requireSummaries)
@@ -58,7 +58,7 @@ func judgeEvents(header history.Header, events []*history.Event) (*Report, error
 	}
 	a.runPasses((*tenant).checkContents, (*tenant).checkRealTimeOrder, (*tenant).checkLinearizability, (*tenant).checkPositions,
 		(*tenant).checkTimestamps, (*tenant).checkRestores, (*tenant).checkDamageReports, (*tenant).checkLogRetention, (*tenant).checkGenerations)
-	a.runPasses((*tenant).checkDiffs, (*tenant).checkCommitLog)
+	a.runPasses((*tenant).checkDiffs, (*tenant).checkCommitLog, (*tenant).checkUndos, (*tenant).checkMarks)
 	a.checkLiveness()
 	a.checkCoverage()
 	return a.report, nil

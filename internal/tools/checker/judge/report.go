@@ -17,6 +17,8 @@ const (
 	CheckContent         Check = "content"
 	CheckBytes           Check = "bytes"
 	CheckCommitLog       Check = "commit_log"
+	CheckUndo            Check = "undo"
+	CheckMark            Check = "mark"
 	CheckPosition        Check = "position"
 	CheckTimestamp       Check = "timestamp"
 	CheckRestorable      Check = "restorable"
@@ -54,6 +56,14 @@ type Report struct {
 	SummaryCount int `json:"summary_count"`
 	// DiffCount counts the diffs that were compared with the replayed SQL.
 	DiffCount int `json:"diff_count"`
+	// RevertCount and TableRestoreCount count the acknowledged ones whose reply and rows were compared with the model.
+	RevertCount       int `json:"revert_count"`
+	TableRestoreCount int `json:"table_restore_count"`
+	// RepeatedUndoCount counts the repetitions of those calls whose reply was compared with the first.
+	RepeatedUndoCount int `json:"repeated_undo_count"`
+	// MarkReadCount counts the files and queries that a mark selected, and ExpiredMarkReadCount those beyond retention.
+	MarkReadCount        int `json:"mark_read_count"`
+	ExpiredMarkReadCount int `json:"expired_mark_read_count"`
 	// TimestampCount counts the timestamp answers that were proved exact.
 	TimestampCount int `json:"timestamp_count"`
 	// DamageFailureCount counts the requests that failed and named an object that the checker damaged.

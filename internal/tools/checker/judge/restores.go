@@ -13,6 +13,8 @@ type publication struct{ txids, times runningMaximum }
 // includes reports whether the point of event was known to be published when event started.
 func (p publication) includes(event *history.Event, baseTxid int64) bool {
 	switch point := event.Point; {
+	case point.Mark != "":
+		return true
 	case point.Txid != nil:
 		published, _ := p.txids.findBefore(event.Start)
 		return *point.Txid <= max(baseTxid, published.value)
@@ -63,7 +65,7 @@ func (t *tenant) isFailureAllowed(event *history.Event, published publication) b
 	case code == history.CodeTimestampUncertain:
 		return t.mayBeUncertain(event, published)
 	case code == history.CodePointExpired:
-		return event.Point.Timestamp != nil && event.Point.Timestamp.Before(t.findCreationTime())
+		return event.Point.Timestamp != nil && event.Point.Timestamp.Before(t.findCreationTime()) || event.Kind == history.KindMark && t.isExpiring()
 	case event.Kind != history.KindRestore:
 		return true // Any node may be unavailable.
 	default:

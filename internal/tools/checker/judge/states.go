@@ -21,7 +21,7 @@ func (t *tenant) buildStates() {
 		return
 	}
 	candidates := t.selectEvents(func(event *history.Event) bool {
-		if event.Kind == history.KindRestoreInPlace || event.Kind == history.KindReset {
+		if event.Kind == history.KindRestoreInPlace || event.Kind == history.KindReset || isUndo(event) {
 			return event.Outcome == history.Unknown
 		}
 		return event.Kind == history.KindVacuum && event.Outcome != history.Refused
@@ -41,6 +41,15 @@ func (t *tenant) deriveState(txid int64, candidates []*history.Event) *model.Sta
 		t.compareBytes(target.fileEvent, transaction.fileEvent)
 		return target.state
 	case previous == nil:
+		transaction.mayBeUndo = isUndo(request)
+		return nil
+	case isUndo(request):
+		transaction.mayBeUndo = true
+		if request.Undo.ToTxid >= txid {
+			return nil // checkUndos reports it.
+		} else if notes, _, isDetermined := t.predictUndo(request, txid-1); isDetermined {
+			return previous.AddUndo(notes)
+		}
 		return nil
 	default:
 		return previous.AddWrite(history.LedgerRow{Txid: txid, OperationID: request.OperationID})
@@ -55,9 +64,17 @@ func (t *tenant) getCopiedTransaction(request *history.Event, ownTxid int64) *tr
 	return t.getTransaction(ownTxid)
 }
 
-// inferState explains a txid without a ledger row by a VACUUM, or by a restore or reset with an unknown outcome.
-func (t *tenant) inferState(txid int64, candidates []*history.Event) *model.State {
-	observed, isUndetermined := t.getTransaction(txid).ledgerEvent, false
+// explanation is a request that may have committed a txid, and the content that it would have given it.
+type explanation struct {
+	request *history.Event
+	// base has that content, except for notes.
+	base  *model.State
+	notes model.Notes
+}
+
+// listExplanations returns those of candidates that agree with the views of txid. isUndetermined is set if another may.
+func (t *tenant) listExplanations(txid int64, candidates []*history.Event) (explanations []explanation, isUndetermined bool) {
+	observed, file := t.getTransaction(txid).ledgerEvent, t.getTransaction(txid).fileEvent
 	for _, candidate := range candidates {
 		sourceTxid := txid - 1
 		if candidate.Point.Txid != nil {
@@ -66,11 +83,50 @@ func (t *tenant) inferState(txid int64, candidates []*history.Event) *model.Stat
 		if sourceTxid >= txid || observed == nil || candidate.Start > observed.End || candidate.IsAcknowledged() && candidate.Reply.Txid != txid {
 			continue
 		}
-		state := t.getCopiedTransaction(candidate, sourceTxid).state
-		if state != nil && slices.Equal(state.GetLedger(), observed.Reply.Ledger) {
-			return state
+		base := t.getCopiedTransaction(candidate, sourceTxid).state
+		if base == nil || !slices.Equal(base.GetLedger(), observed.Reply.Ledger) {
+			isUndetermined = isUndetermined || base == nil
+			continue
 		}
-		isUndetermined = isUndetermined || state == nil
+		notes, isPossible, isDetermined := base.Notes, true, true
+		if isUndo(candidate) {
+			notes, isPossible, isDetermined = t.explainByUndo(candidate, txid)
+		}
+		if candidate.IsAcknowledged() {
+			return []explanation{{candidate, base, notes}}, false
+		}
+		if isUndetermined = isUndetermined || !isDetermined; isPossible && (file == nil || file.Reply.File.NoteHash == notes.ComputeHash()) {
+			explanations = append(explanations, explanation{candidate, base, notes})
+		}
+	}
+	return explanations, isUndetermined
+}
+
+// selectState returns nil unless explanations have the same content. It requires that no revert or table restore is the only one of two txids.
+func (t *tenant) selectState(txid int64, explanations []explanation, isUndetermined bool) *model.State {
+	first, transaction := explanations[0], t.getTransaction(txid)
+	transaction.mayBeUndo = isUndetermined || slices.ContainsFunc(explanations, func(other explanation) bool { return isUndo(other.request) })
+	if len(explanations) == 1 && isUndo(first.request) && !isUndetermined {
+		if earlierTxid, isCommitted := t.committedTxids[first.request]; isCommitted {
+			t.addViolation(CheckUndo, "%s with attempt %d took both txid %d and txid %d", first.request, first.request.Undo.Attempt, earlierTxid, txid)
+		}
+		t.committedTxids[first.request] = txid
+	}
+	switch {
+	case transaction.fileEvent == nil && (isUndetermined || slices.ContainsFunc(explanations, func(other explanation) bool { return other.notes != first.notes })):
+		return nil
+	case first.notes == first.base.Notes:
+		return first.base
+	}
+	return first.base.AddUndo(first.notes)
+}
+
+// inferState explains a txid without a ledger row by a VACUUM, or by a restore, reset or revert with an unknown outcome.
+func (t *tenant) inferState(txid int64, candidates []*history.Event) *model.State {
+	observed := t.getTransaction(txid).ledgerEvent
+	explanations, isUndetermined := t.listExplanations(txid, candidates)
+	if len(explanations) > 0 {
+		return t.selectState(txid, explanations, isUndetermined)
 	}
 	// The audit restores each such txid. A history without an audit fails CheckCoverage.
 	isUnobservable := observed == nil && (len(t.byKind[history.KindAudit]) == 0 || t.hasFailedOnDamage(txid))

@@ -30,6 +30,8 @@ type transaction struct {
 	// ledgerEvent, fileEvent and receiptEvent are the first events with such a view of the txid.
 	ledgerEvent, fileEvent, receiptEvent *history.Event
 	isExported                           bool
+	// mayBeUndo is set if a revert or a table restore has, or may have, committed the txid.
+	mayBeUndo bool
 	// state is nil if the history does not determine it.
 	state *model.State
 }
@@ -129,6 +131,6 @@ func hasStatus(event *history.Event) bool {
 func isPointRequest(event *history.Event) bool {
 	return slices.Contains([]history.Kind{
 		history.KindRestore, history.KindDownload, history.KindResolve, history.KindFork, history.KindRestoreInPlace,
-		history.KindPastRead,
+		history.KindPastRead, history.KindMark,
 	}, event.Kind)
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/ncruces/go-sqlite3"
@@ -35,7 +36,7 @@ func InspectFile(path string) (*history.File, []history.LedgerRow) {
 	file := &history.File{ByteHash: hex.EncodeToString(sum[:hashSize])}
 	var ledger []history.LedgerRow
 	err = visitFile(path, func(connection *sqlite3.Conn) (err error) {
-		file.ContentHash, ledger, err = readContent(connection)
+		ledger, err = readContent(connection, file)
 		return err
 	})
 	if err != nil {
@@ -44,30 +45,36 @@ func InspectFile(path string) (*history.File, []history.LedgerRow) {
 	return file, ledger
 }
 
-func readContent(connection *sqlite3.Conn) (contentHash string, ledger []history.LedgerRow, err error) {
+// readContent sets the content hashes of file.
+func readContent(connection *sqlite3.Conn, file *history.File) (ledger []history.LedgerRow, err error) {
 	var verdict string
 	const integrityQuery = "PRAGMA " + fileSchema + ".integrity_check(1)"
 	if err := visitRows(connection, integrityQuery, func(row *sqlite3.Stmt) { verdict = row.ColumnText(0) }); err != nil {
-		return "", nil, err
+		return nil, err
 	}
 	if verdict != "ok" {
-		return "", nil, fmt.Errorf("integrity_check: %s", verdict)
+		return nil, fmt.Errorf("integrity_check: %s", verdict)
 	}
-	contentHash, tableCount, err := hashContent(connection, fileSchema)
-	if err != nil || tableCount == 0 {
-		return contentHash, nil, err
+	var tables []string
+	var notes Notes
+	if file.ContentHash, tables, err = hashContent(connection, fileSchema); err == nil && slices.Contains(tables, NoteTable) {
+		notes, err = readNotes(connection)
+	}
+	if file.NoteHash = notes.ComputeHash(); err != nil || !slices.Contains(tables, "ledger") {
+		return nil, err
 	}
 	err = visitRows(connection, LedgerQuery, func(row *sqlite3.Stmt) {
 		ledger = append(ledger, history.LedgerRow{Txid: row.ColumnInt64(0), OperationID: row.ColumnInt64(1)})
 	})
-	return contentHash, ledger, err
+	return ledger, err
 }
 
 // hashContent hashes the database named schema. The result does not depend on that name.
-func hashContent(connection *sqlite3.Conn, schema string) (contentHash string, tableCount int, err error) {
+func hashContent(connection *sqlite3.Conn, schema string) (contentHash string, tables []string, err error) {
 	qualifyTable := func(query string) string { return strings.Replace(query, " FROM ", " FROM "+schema+".", 1) }
 	queries := []string{"SELECT type, name, sql FROM sqlite_schema ORDER BY name"}
 	err = visitRows(connection, qualifyTable("SELECT name FROM sqlite_schema WHERE type = 'table' ORDER BY name"), func(row *sqlite3.Stmt) {
+		tables = append(tables, row.ColumnText(0))
 		queries = append(queries, "SELECT * FROM "+sqlite3.QuoteIdentifier(row.ColumnText(0))+" ORDER BY rowid")
 	})
 	hash := sha256.New()
@@ -82,7 +89,7 @@ func hashContent(connection *sqlite3.Conn, schema string) (contentHash string, t
 			}
 		}))
 	}
-	return hex.EncodeToString(hash.Sum(nil)[:hashSize]), len(queries) - 1, err
+	return hex.EncodeToString(hash.Sum(nil)[:hashSize]), tables, err
 }
 
 func visitRows(connection *sqlite3.Conn, query string, visit func(*sqlite3.Stmt)) error {

@@ -24,6 +24,7 @@ func BuildWrite(operationID int64, txidExpression string) []string {
 		"CREATE TABLE IF NOT EXISTS ledger (txid INTEGER PRIMARY KEY, operation_id INTEGER)",
 		"CREATE TABLE IF NOT EXISTS total (id INTEGER PRIMARY KEY, value INTEGER)",
 		"CREATE TABLE IF NOT EXISTS item (id INTEGER PRIMARY KEY, score INTEGER, body TEXT)",
+		createNoteTable,
 		fmt.Sprintf("INSERT INTO ledger VALUES (%s, %d)", txidExpression, operationID),
 		fmt.Sprintf("DELETE FROM ledger WHERE txid < (SELECT min(txid) FROM (%s))", LedgerQuery),
 		fmt.Sprintf("INSERT INTO total VALUES (1, %d) ON CONFLICT DO UPDATE SET value = (value %% 2147483647) * 48271 + excluded.value", operationID),
@@ -31,6 +32,9 @@ func BuildWrite(operationID int64, txidExpression string) []string {
 	random := rand.New(rand.NewPCG(uint64(operationID), 0))
 	for range 1 + random.IntN(3) {
 		statements = append(statements, drawChange(random))
+	}
+	for _, change := range drawNoteChanges(operationID) {
+		statements = append(statements, change.formatSQL())
 	}
 	return statements
 }

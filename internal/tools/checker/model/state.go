@@ -22,15 +22,25 @@ type State struct {
 	// AreRowHashesRequired makes Replay set RowHashes.
 	AreRowHashesRequired bool
 	RowHashes            map[RowKey]string
+	Notes                Notes
 
+	// write is zero if isUndo is set.
 	write    history.LedgerRow
+	isUndo   bool
 	parent   *State
 	children []*State
 }
 
 // AddWrite returns the state after write.
 func (s *State) AddWrite(write history.LedgerRow) *State {
-	child := &State{write: write, parent: s}
+	child := &State{Notes: s.Notes.applyWrite(write.OperationID), write: write, parent: s}
+	s.children = append(s.children, child)
+	return child
+}
+
+// AddUndo returns the state after a transaction that changes only NoteTable, to notes.
+func (s *State) AddUndo(notes Notes) *State {
+	child := &State{Notes: notes, isUndo: true, parent: s}
 	s.children = append(s.children, child)
 	return child
 }
@@ -38,7 +48,9 @@ func (s *State) AddWrite(write history.LedgerRow) *State {
 // GetLedger returns the expected result of LedgerQuery.
 func (s *State) GetLedger() (ledger []history.LedgerRow) {
 	for state := s; state.parent != nil && len(ledger) < LedgerLength; state = state.parent {
-		ledger = append(ledger, state.write)
+		if !state.isUndo {
+			ledger = append(ledger, state.write)
+		}
 	}
 	return ledger
 }
@@ -89,6 +101,9 @@ func replayBranch(connection *sqlite3.Conn, state *State) error {
 
 func replayWrite(connection *sqlite3.Conn, state *State) (err error) {
 	statements := BuildWrite(state.write.OperationID, strconv.FormatInt(state.write.Txid, 10))
+	if state.isUndo {
+		statements = state.parent.Notes.listStatements(state.Notes)
+	}
 	if state.IsSummaryRequired {
 		state.Summary, err = summarizeWrite(connection, statements)
 	} else {
