@@ -224,12 +224,7 @@ func (s *tenantSync) prepareStoredManifest(ctx context.Context) error {
 		return nil
 	}
 	next := s.stored.Clone()
-	if original.HasLaterSourceThan(next) {
-		next.Source = original.Source
-	}
-	if next.Tokens = original.Tokens; original.IsDeleted() && !s.stored.IsDeleted() {
-		next.DeletedAt, next.HasHeldName, next.PendingName = original.DeletedAt, original.HasHeldName, nil
-	}
+	next.CopyRestrictions(original)
 	return s.swapManifest(ctx, next)
 }
 

@@ -60,6 +60,17 @@ func (m *Manifest) RestrictsAccessOf(previous *Manifest) bool {
 		m.Tokens.Epoch != previous.Tokens.Epoch || !maps.Equal(m.Tokens.Revoked, previous.Tokens.Revoked)
 }
 
+// CopyRestrictions gives m what RestrictsAccessOf compares, and every field that explains a deletion.
+func (m *Manifest) CopyRestrictions(later *Manifest) {
+	if later.HasLaterSourceThan(m) {
+		m.Source = later.Source
+	}
+	if m.Tokens = later.Tokens; later.IsDeleted() && !m.IsDeleted() {
+		m.DeletedAt, m.PendingName, m.Retention = later.DeletedAt, later.PendingName, later.Retention
+		m.HasHeldName, m.IsCreationAborted = later.HasHeldName, later.IsCreationAborted
+	}
+}
+
 // GetReplayedGeneration returns the current generation. One that shares the snapshot of
 // its predecessor is joined with that, so that the result has all that its end replays.
 func (m *Manifest) GetReplayedGeneration() Generation {
