@@ -17,6 +17,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/server/client"
 	"bilberry.dev/bilberry/internal/tools/devcluster"
 	"bilberry.dev/bilberry/internal/tools/fleetjob"
 )
@@ -90,6 +92,19 @@ func killAfterFirstChange(s shell, cluster *devcluster.Cluster, arguments ...str
 	require.NoError(s.t, command.Process.Kill())
 	require.Error(s.t, command.Wait())
 	close(killed)
+}
+
+func TestFleetMarkDryRunIsRefusedLikeTheCall(t *testing.T) {
+	s, cluster := startShop(t)
+	admin := client.New(cluster.Nodes[0].URL, cluster.Info.AdminToken, client.Options{})
+	dryRun := []string{"fleet", "mark", "last", "--all", "--dry-run"}
+	require.Contains(t, s.run(dryRun...), "Would mark 1 tenant")
+	require.NotContains(t, s.run("tenant", "marks", "shop"), "last")
+	for index := range manifest.MaxMarkCount {
+		_, err := admin.CreateMark(t.Context(), "shop", adminapi.MarkRequest{Name: fmt.Sprint("v", index)})
+		require.NoError(t, err)
+	}
+	s.requireFailure(8, "which is the limit", dryRun...)
 }
 
 func TestMarkCommands(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -150,6 +151,16 @@ func (c loadedCluster) requireCompleteUpgrade() {
 	c.requireAcknowledgedRows()
 }
 
+// requireRefusedMarkDryRun requires that one tenant's owner is upgraded, and another node is not.
+func (c loadedCluster) requireRefusedMarkDryRun(binary string) {
+	command := exec.CommandContext(c.t.Context(), binary, "fleet", "mark", "before", "--all", "--dry-run")
+	command.Env = []string{"BILBERRY_URL=" + c.Nodes[0].URL, "BILBERRY_TOKEN=" + c.Info.AdminToken}
+	output, err := command.CombinedOutput()
+	require.Error(c.t, err)
+	require.Contains(c.t, string(output), "marks can be used only once every node is upgraded")
+	require.Contains(c.t, string(output), "Would mark 0 tenants")
+}
+
 func TestClusterUpgradesNodeByNodeUnderLoad(t *testing.T) {
 	t.Parallel()
 	commit := releaseCommits[len(releaseCommits)-1]
@@ -168,6 +179,9 @@ func TestClusterUpgradesNodeByNodeUnderLoad(t *testing.T) {
 		require.NoError(t, node.Restart(t.Context()))
 		for index, tenant := range cluster.tenants {
 			tenant.exerciseOperations(cluster.testCluster, cluster.Nodes[(stepIndex+index)%len(cluster.Nodes)].ID)
+		}
+		if stepIndex == 0 {
+			cluster.requireRefusedMarkDryRun(current)
 		}
 	}
 	cluster.requireCompleteUpgrade()

@@ -26,7 +26,7 @@ func (a *scriptedAgent) startCutover(request adminapi.CutoverRequest) (wait func
 func (a *scriptedAgent) waitForCutover() (announced sourceapi.Cutover) {
 	a.t.Helper()
 	a.waitUntil(func() error {
-		if announced = a.sendReport(sourceapi.FileReport{}).Cutover; announced.Step == "" {
+		if announced = a.sendReport(sourceapi.FileReport{}).Cutover; announced.Step == "" || announced.Step == sourceapi.StepAborted {
 			return errors.New("no cutover is announced")
 		}
 		return nil

@@ -27,6 +27,8 @@ type MarkRequest struct {
 	Point
 	// ExpiresIn, if not empty, is the duration after which the mark is deleted.
 	ExpiresIn string `json:"expires_in,omitempty"`
+	// DryRun makes every check, and creates no mark.
+	DryRun bool `json:"dry_run,omitempty"`
 }
 
 // Mark is a named point that stays restorable beyond retention.

@@ -35,7 +35,7 @@ type Source struct {
 	LastContactAt time.Time `json:"last_contact_at"`
 	// CopiedBytes is the size of the pages that a copy or resync has staged.
 	CopiedBytes int64 `json:"copied_bytes,omitzero"`
-	// Cutover is the step of a cutover that is under way: verify or fence.
+	// Cutover is the step of a cutover that is under way: verify or fence, or aborted until the agent has seen an abort.
 	Cutover string `json:"cutover,omitzero"`
 }
 

@@ -48,6 +48,8 @@ func (f *Feed) getCutover() sourceapi.Cutover {
 		return sourceapi.Cutover{Attempt: source.Cutover.ID, Step: sourceapi.StepFence}
 	case running.id != "" && running.failure == nil:
 		return sourceapi.Cutover{Attempt: running.id, Step: sourceapi.StepVerify}
+	case source.AbortID != "":
+		return sourceapi.Cutover{Attempt: source.AbortID, Step: sourceapi.StepAborted}
 	}
 	return sourceapi.Cutover{}
 }
@@ -176,7 +178,7 @@ func (f *Feed) prepareCutover(ctx context.Context, id string, isDryRun bool) (re
 			return failure.Errorf(failure.Unavailable, "another agent has registered for tenant %q during the checks, which had no effect", next.Name)
 		}
 		if next.Source.Cutover.ID == "" {
-			next.Source.Cutover = manifest.CutoverAttempt{ID: id, SchemaCookie: schemaCookie}
+			next.Source.Cutover, next.Source.AbortID = manifest.CutoverAttempt{ID: id, SchemaCookie: schemaCookie}, ""
 		}
 		return f.getAttempt().failure // An abort sets it before its own write.
 	})
@@ -216,9 +218,14 @@ func (f *Feed) abortAttempt(ctx context.Context, id string, cause error) error {
 			running.failure = cause
 		}
 	})
+	abortID := rand.Text()
 	return f.tenant.UpdateManifest(ctx, func(next *manifest.Manifest) error {
-		if next.IsFollowing() && (id == "" || id == next.Source.Cutover.ID) {
-			next.Source.Cutover = manifest.CutoverAttempt{}
+		switch source := next.Source; {
+		case !next.IsFollowing():
+		case id == "":
+			source.Cutover, source.AbortID = manifest.CutoverAttempt{}, abortID
+		case id == source.Cutover.ID:
+			source.Cutover = manifest.CutoverAttempt{}
 		}
 		return nil
 	})
@@ -239,12 +246,21 @@ func (f *Feed) ReportCutover(ctx context.Context, report sourceapi.CutoverReport
 	defer cancel()
 	_ = f.waitUntil(waitCtx, func() bool { return f.getCutover() != report.Cutover }) // The agent then repeats its report.
 	next := f.getCutover()
-	if next.Attempt != id && next.Step != sourceapi.StepDone {
+	if next.Attempt != id && next.Step != sourceapi.StepDone || next.Step == sourceapi.StepAborted {
 		if err := f.abortAttempt(ctx, id, nil); err != nil {
 			return sourceapi.State{}, err
 		}
 		if next = f.getCutover(); next.Step != sourceapi.StepDone {
 			next = sourceapi.Cutover{Attempt: id, Step: sourceapi.StepAborted}
+		}
+	}
+	// After this reply the agent removes any fence. It repeats the report if the reply is lost.
+	if next.Step == sourceapi.StepAborted && report.Cutover.Step == sourceapi.StepFence && f.tenant.GetManifest().Source.AbortID != "" {
+		if err := f.tenant.UpdateManifest(ctx, func(next *manifest.Manifest) error {
+			next.Source.AbortID = ""
+			return nil
+		}); err != nil {
+			return sourceapi.State{}, err
 		}
 	}
 	state, err := f.confirmState(ctx, report.Session.Epoch, false)
@@ -260,7 +276,7 @@ func (f *Feed) applyReport(ctx context.Context, report sourceapi.CutoverReport) 
 	m, err := f.checkSession(report.Session)
 	if current := f.tenant.GetManifest(); !current.IsFollowing() && current.Tenant == report.Session.Tenant {
 		return nil // A repetition of this report has finished the cutover.
-	} else if err != nil || f.getCutover().Attempt != report.Cutover.Attempt {
+	} else if next := f.getCutover(); err != nil || next.Attempt != report.Cutover.Attempt || next.Step == sourceapi.StepAborted {
 		return err
 	}
 	head, reported := f.tenant.GetHead(), sourceapi.Base{Txid: report.Txid, Checksum: report.Checksum}

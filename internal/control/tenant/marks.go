@@ -1,6 +1,7 @@
 package tenant
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 
 // CreateMark names point, and keeps it restorable for lifetime, or without a limit if that is zero.
 func (t *Tenant) CreateMark(
-	ctx context.Context, name string, point chain.Point, lifetime time.Duration, isAdmin bool,
+	ctx context.Context, name string, point chain.Point, lifetime time.Duration, isAdmin, isDryRun bool,
 ) (adminapi.Mark, error) {
 	if err := t.host.checkMarksSupported(); err != nil {
 		return adminapi.Mark{}, err
@@ -24,7 +25,14 @@ func (t *Tenant) CreateMark(
 	if err != nil {
 		return adminapi.Mark{}, err
 	}
-	pin, err := t.getBackup().AddMark(ctx, manifest.Mark{Name: name, Position: position, Lifetime: lifetime, IsOwnerRemovable: !isAdmin})
+	mark := manifest.Mark{Name: name, Position: position, Lifetime: lifetime, IsOwnerRemovable: !isAdmin}
+	if isDryRun {
+		mark.CreatedAt = t.host.Clock.Now()
+		preview := t.getBackup().Manifest().Clone()
+		pin, err := preview.AddMark(mark)
+		return describeMark(preview, pin), cmp.Or(err, t.confirmServing(ctx))
+	}
+	pin, err := t.getBackup().AddMark(ctx, mark)
 	if code := failure.CodeOf(err); code == failure.Conflict || code == failure.PointExpired {
 		return adminapi.Mark{}, err
 	}

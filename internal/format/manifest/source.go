@@ -31,6 +31,8 @@ type Source struct {
 	PeriodRevision uint64 `json:"period_revision,omitempty"`
 	// Cutover, if not zero, is the attempt for which the agent may have fenced the file.
 	Cutover CutoverAttempt `json:"cutover,omitzero"`
+	// AbortID, if not empty, asks the agent to remove any fence of the file, also one whose attempt a recovery has lost.
+	AbortID string `json:"abort_id,omitempty"`
 	// IsCutOver makes the tenant writable. Watermark then has the last commit of the file.
 	IsCutOver bool `json:"cut_over,omitempty"`
 }

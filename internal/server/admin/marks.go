@@ -13,7 +13,7 @@ import (
 // MarkCalls is the part of a Tenant that concerns its marks. Only an administrator may delete an administrator's mark.
 type MarkCalls interface {
 	// CreateMark keeps point restorable for lifetime, or without a limit if that is zero.
-	CreateMark(ctx context.Context, name string, point chain.Point, lifetime time.Duration, isAdmin bool) (adminapi.Mark, error)
+	CreateMark(ctx context.Context, name string, point chain.Point, lifetime time.Duration, isAdmin, isDryRun bool) (adminapi.Mark, error)
 	ListMarks(ctx context.Context) (adminapi.MarkList, error)
 	DeleteMark(ctx context.Context, name string, isAdmin, isDryRun bool) (adminapi.Mark, error)
 }
@@ -33,12 +33,17 @@ func (h *Handler) serveCreateMark(c *gateway.Call, tenant Tenant) error {
 	}
 	var mark adminapi.Mark
 	ctx, details := c.GetContext(), gateway.AuditDetails{"request": body}
-	err = h.gateway.AuditLog.RunAudited(c, details, func() (err error) {
-		if mark, err = tenant.CreateMark(ctx, body.Name, point, lifetime, c.Identity.Admin); err == nil {
+	createMark := func() (err error) {
+		if mark, err = tenant.CreateMark(ctx, body.Name, point, lifetime, c.Identity.Admin, body.DryRun); err == nil {
 			details["receipt"] = mark.Receipt
 		}
 		return h.explainPointError(ctx, c, point, err)
-	})
+	}
+	if body.DryRun {
+		err = createMark()
+	} else {
+		err = h.gateway.AuditLog.RunAudited(c, details, createMark)
+	}
 	return c.WriteResult(mark, err)
 }
 

@@ -43,6 +43,10 @@ func (f *follower) runCutovers(ctx context.Context) error {
 			if f.updateStatus(func() { cutover = f.cutover }); cutover.Attempt == lastAttempt {
 				continue
 			}
+			if cutover.Step == sourceapi.StepAborted {
+				// The file may have the fence of an attempt that neither side knows. The reply to this report removes it.
+				cutover.Step, isResumed = sourceapi.StepFence, true
+			}
 		}
 		lastAttempt = cutover.Attempt
 		if err := f.runCutover(ctx, cutover, isResumed); err != nil && ctx.Err() == nil {

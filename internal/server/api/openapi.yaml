@@ -763,7 +763,7 @@ components:
         path: *string
         last_contact_at: *time
         copied_bytes: {type: integer, description: The size of the pages that a copy or resync has staged.}
-        cutover: {type: string, enum: [verify, fence], description: The step of a cutover that is under way.}
+        cutover: {type: string, enum: [verify, fence, aborted], description: The step of a cutover that is under way. It is aborted until the agent has seen an abort.}
     CutoverRequest:
       type: object
       properties: {dry_run: *boolean, abort: *boolean}
@@ -969,6 +969,7 @@ components:
           properties:
             name: *name
             expires_in: {type: string, description: The time until its deletion such as 90d. Without it the mark never expires.}
+            dry_run: {type: boolean, description: Make every check and create no mark.}
     Mark:
       type: object
       required: [name, receipt, created_at, restorable]

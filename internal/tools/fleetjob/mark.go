@@ -23,10 +23,9 @@ func (r *Runner) createMark(ctx context.Context, journal *Journal, tenant Tenant
 		}
 	}
 	result := Result{State: r.getChangeState(), Receipt: planned.Receipt}
-	if r.IsDryRun {
-		return result, nil
+	request := adminapi.MarkRequest{
+		Name: journal.job.MarkName, Point: adminapi.Point{Txid: &planned.Receipt.Txid}, ExpiresIn: journal.job.ExpiresIn, DryRun: r.IsDryRun,
 	}
-	request := adminapi.MarkRequest{Name: journal.job.MarkName, Point: adminapi.Point{Txid: &planned.Receipt.Txid}, ExpiresIn: journal.job.ExpiresIn}
 	_, err := callTenant[adminapi.Mark](ctx, r, http.MethodPost, tenant, "/marks", url.Values{}, request)
 	return result, err
 }

@@ -12,7 +12,7 @@ import (
 
 // A Tenant records no marks. test/lifecycle covers those on whole nodes.
 
-func (t *Tenant) CreateMark(_ context.Context, name string, point chain.Point, _ time.Duration, _ bool) (adminapi.Mark, error) {
+func (t *Tenant) CreateMark(_ context.Context, name string, point chain.Point, _ time.Duration, _, _ bool) (adminapi.Mark, error) {
 	return adminapi.Mark{Name: name, Receipt: adminapi.NewReceipt(ResolveFakePoint(point))}, nil
 }
 
