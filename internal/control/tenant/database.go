@@ -40,6 +40,9 @@ type database struct {
 	// getBackup returns nil until the tenant's backup has started.
 	getBackup func() *backup.Tenant
 
+	// pendingRewrites outlasts the closing of an idle database.
+	pendingRewrites engine.PendingRewrites
+
 	// feedLock is held by an agent's writer, which has no session.
 	feedLock contextutil.Mutex
 
@@ -260,7 +263,9 @@ func (d *database) tryOpenSession(
 		return nil, nil
 	}
 	if d.engine == nil {
-		d.engine = engine.Open(pages, newOptions())
+		options := newOptions()
+		options.PendingRewrites = &d.pendingRewrites
+		d.engine = engine.Open(pages, options)
 	}
 	return d.engine.OpenSession(ctx, readOnly)
 }

@@ -17,10 +17,16 @@ const MaxChangesSize = 64 << 10
 const (
 	schemaChangedFlag = 1 << iota
 	rowCountsFlag
+	restoreFlag
+	// listsRewritesFlag alone means that there are none, so that most commits need no byte for them.
+	listsRewritesFlag
+	hasRewritesFlag
+
+	ordinaryFlags = schemaChangedFlag | rowCountsFlag | listsRewritesFlag | hasRewritesFlag
 )
 
 // restorePrefix starts what replaces the encoded Changes of an in-place restore, of which DecodeChanges knows nothing.
-const restorePrefix = "\x04"
+const restorePrefix = string(rune(restoreFlag))
 
 // EncodeRestore describes an in-place restore that keeps the tenant's own history through parentTxid.
 func EncodeRestore(parentTxid chain.Txid) string {
@@ -42,7 +48,7 @@ func DecodeRestore(encoded string) (parentTxid chain.Txid, isDecoded bool) {
 
 // IsOrdinaryCommit reports whether encoded has the flags of Changes, which an in-place restore never has.
 func IsOrdinaryCommit(encoded string) bool {
-	return encoded != "" && encoded[0] <= schemaChangedFlag|rowCountsFlag
+	return encoded != "" && encoded[0]&^ordinaryFlags == 0
 }
 
 // RowCounts is the number of row operations of each kind.
@@ -70,23 +76,33 @@ type Changes struct {
 	// HasRowCounts is set if Tables is complete. Otherwise it is empty.
 	HasRowCounts bool
 	Tables       []Table
+	// ListsRewrites is set if Rewrites has every table with such rows. Otherwise it is empty. It needs HasRowCounts.
+	ListsRewrites bool
+	Rewrites      []Rewrites
 }
 
-// Encode returns c for chain.Summary.Changes. It leaves the row counts out if they exceed MaxChangesSize.
+// Encode returns c for chain.Summary.Changes. It leaves the rewrites out, and then the row counts, if they exceed MaxChangesSize.
 func (c Changes) Encode() string {
 	var memory [256]byte
 	encoded := append(memory[:0], encodeFlag(c.IsSchemaChanged, schemaChangedFlag))
 	if !c.HasRowCounts {
 		return string(encoded)
 	}
+	hasRewrites := c.ListsRewrites && len(c.Rewrites) > 0
+	if hasRewrites {
+		encoded = appendRewrites(encoded, c.Rewrites)
+	}
 	for _, table := range c.Tables {
 		encoded = chain.AppendUvarints(chain.AppendString(encoded, table.Name),
 			table.Inserted<<1|uint64(encodeFlag(table.IsSchemaChanged, 1)), table.Updated, table.Deleted)
-		if len(encoded) > MaxChangesSize {
-			return string(encoded[:1])
-		}
 	}
-	encoded[0] |= rowCountsFlag
+	if len(encoded) > MaxChangesSize && hasRewrites {
+		c.ListsRewrites = false
+		return c.Encode()
+	} else if len(encoded) > MaxChangesSize {
+		return string(encoded[:1])
+	}
+	encoded[0] |= rowCountsFlag | encodeFlag(c.ListsRewrites, listsRewritesFlag) | encodeFlag(hasRewrites, hasRewritesFlag)
 	return string(encoded)
 }
 
@@ -102,6 +118,9 @@ func DecodeChanges(encoded string) (changes Changes, isKnown bool) {
 	decoder := chain.NewDecoder([]byte(encoded))
 	flags := decoder.ReadUvarint()
 	changes.IsSchemaChanged, changes.HasRowCounts = flags&schemaChangedFlag != 0, flags&rowCountsFlag != 0
+	if changes.ListsRewrites = flags&listsRewritesFlag != 0; flags&hasRewritesFlag != 0 {
+		changes.Rewrites = readRewrites(decoder)
+	}
 	for changes.HasRowCounts && decoder.Len() > 0 {
 		name, insertedAndFlag := decoder.ReadString(), decoder.ReadUvarint()
 		changes.Tables = append(changes.Tables, Table{
@@ -109,7 +128,7 @@ func DecodeChanges(encoded string) (changes Changes, isKnown bool) {
 			RowCounts: RowCounts{Inserted: insertedAndFlag >> 1, Updated: decoder.ReadUvarint(), Deleted: decoder.ReadUvarint()},
 		})
 	}
-	if !decoder.IsComplete() || flags > schemaChangedFlag|rowCountsFlag {
+	if !decoder.IsComplete() || flags&^ordinaryFlags != 0 {
 		return Changes{}, false
 	}
 	return changes, true

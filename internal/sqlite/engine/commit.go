@@ -43,6 +43,14 @@ func (f *mainFile) beginWrite(ctx context.Context) (err error) {
 	return nil
 }
 
+// beginTrial replaces beginWrite in a session that never commits.
+func (f *mainFile) beginTrial() (err error) {
+	f.pinView()
+	f.transaction, err = f.view.BeginTrial()
+	f.files.hasFailed = false
+	return err
+}
+
 func (f *mainFile) WriteAt(image []byte, offset int64) (int, error) {
 	if !f.files.watchdog.lockHeap() {
 		return 0, sqlite3.IOERR
@@ -98,6 +106,9 @@ func (f *mainFile) CommitPhaseTwo() error {
 		return f.files.recordError(errors.New("the transaction was rolled back after an earlier I/O error"))
 	}
 	if isChanged, err := f.isChanged(); err != nil || !isChanged {
+		if err == nil && f.keepRewrites != nil {
+			f.keepRewrites()
+		}
 		return f.files.recordError(err)
 	}
 	if admit := f.database.options.AdmitCommit; admit != nil {
@@ -126,6 +137,7 @@ func (f *mainFile) CommitPhaseTwo() error {
 	if err != nil {
 		return f.files.recordError(err)
 	}
+	f.database.options.PendingRewrites.clear()
 	if onCommit := f.database.options.OnCommit; onCommit != nil {
 		onCommit(rowCount)
 	}

@@ -88,6 +88,8 @@ type Options struct {
 	AllowsNewFunctions func() bool
 	// WritesSummaries, if not nil, reports whether a commit may have a chain.Summary.
 	WritesSummaries func() bool
+	// PendingRewrites, if not nil, receives the rows of the transactions that take no txid. It may outlive the Database.
+	PendingRewrites *PendingRewrites
 	// Disk, if not nil, provides the space of temporary files, in the share of Owner.
 	Disk  *resource.Pool
 	Owner resource.Owner

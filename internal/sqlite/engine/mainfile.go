@@ -31,6 +31,8 @@ type mainFile struct {
 	getContext func() context.Context
 	// takeChanges, if not nil, describes the transaction that is committing.
 	takeChanges func() (encoded string, rowCount int64)
+	// keepRewrites, if not nil, is called instead for a transaction that has changed no page.
+	keepRewrites func()
 
 	level       vfs.LockLevel
 	isClosed    bool

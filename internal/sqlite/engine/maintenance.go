@@ -19,6 +19,8 @@ const (
 type Maintenance struct {
 	// TempBytes is added to the limit of the session's temporary files.
 	TempBytes int64
+	// IsTrial makes each transaction write a private copy of its snapshot. It takes no write lock, and cannot commit.
+	IsTrial bool
 }
 
 // StartMaintenance must precede the session's first statement. The session then keeps one connection, which no other

@@ -13,7 +13,9 @@ type sqliteModule interface {
 	X__stack_pointer() *int32
 	X__indirect_function_table() *[]any
 	Xsqlite3_preupdate_blobwrite(handle int32) int32
+	Xsqlite3_preupdate_old(handle, column, valueOutput int32) int32
 	Xsqlite3_value_type(value int32) int32
+	Xsqlite3_value_int64(value int32) int64
 	Xsqlite3_value_text(value int32) int32
 	Xsqlite3_malloc(byteCount int32) int32
 	Xsqlite3_errcode(handle int32) int32

@@ -2,12 +2,14 @@ package engine
 
 import (
 	"errors"
+	"math"
 	"reflect"
 	"strconv"
 	"strings"
 
 	"github.com/ncruces/go-sqlite3"
 
+	"bilberry.dev/bilberry/internal/format/btree"
 	"bilberry.dev/bilberry/internal/format/commitlog"
 )
 
@@ -42,6 +44,7 @@ type rowCounter struct {
 	isHookSet   bool
 	handle      uint32
 	virtualRows virtualRowCounter
+	values      []btree.Value // saves an allocation for each row
 }
 
 // countedActions is what the authorizer records of a statement for its row counts.
@@ -66,7 +69,8 @@ func (c *connection) configureRowCounts() error {
 	if err != nil {
 		return err
 	}
-	c.rows.module, c.rows.handle, c.files.main.takeChanges = module, uint32(getHandle(c.sqlite)), c.takeChanges
+	c.rows.module, c.rows.handle = module, uint32(getHandle(c.sqlite))
+	c.files.main.takeChanges, c.files.main.keepRewrites = c.takeChanges, c.keepRewrites
 	table := functionTable{functions: *module.X__indirect_function_table(), isWrapped: map[uint32]bool{}}
 	// The binding's hook copies two names for each row, so countRow replaces it.
 	c.setRowHook(true)
@@ -94,7 +98,7 @@ func (c *connection) setRowHook(isSet bool) {
 }
 
 // countRow is the pre-update hook. schema and table are the addresses of names.
-func (c *connection) countRow(_, handle, operation, schema, table int32, _, _ int64) {
+func (c *connection) countRow(_, handle, operation, schema, table int32, formerRowID, newRowID int64) {
 	heap, action := c.getHeap(), sqlite3.AuthorizerActionCode(operation)
 	if !heap.hasText(uint32(table), c.rows.lastTable) {
 		c.rows.lastTable = heap.readText(uint32(table))
@@ -117,6 +121,7 @@ func (c *connection) countRow(_, handle, operation, schema, table int32, _, _ in
 		change.Deleted = 1
 	}
 	c.rows.tally.addChange(change)
+	c.recordWrittenKey(action, change.Name, formerRowID, newRowID)
 }
 
 // hasText reports whether the C string at address is text.
@@ -215,6 +220,7 @@ func (e *execution) runCounted() error {
 		e.countCreatedRows(*statement.schemaTable)
 	case statement.isCountedByChanges() && tally.isStatementEmpty() && c.sqlite.Changes() > 0:
 		tally.addChange(commitlog.Table{Name: *statement.deletedTable, RowCounts: commitlog.RowCounts{Deleted: uint64(c.sqlite.Changes())}})
+		tally.addKeys(*statement.deletedTable, keyVacated, math.MinInt64, math.MaxInt64)
 	}
 	if err == nil {
 		c.countSchemaChange()
@@ -277,7 +283,16 @@ func (c *connection) takeChanges() (encoded string, rowCount int64) {
 	for _, entry := range c.rows.tally.entries {
 		rowCount += int64(entry.GetTotal())
 	}
-	return c.rows.tally.takeChanges(!isVacuum && c.header.getSchemaCookie() != c.files.main.writtenHeader.getSchemaCookie()), rowCount
+	isSchemaChanged := !isVacuum && c.header.getSchemaCookie() != c.files.main.writtenHeader.getSchemaCookie()
+	return c.rows.tally.takeChanges(isSchemaChanged, c.database.options.PendingRewrites), rowCount
+}
+
+// keepRewrites replaces takeChanges for a transaction that has changed no page.
+func (c *connection) keepRewrites() {
+	if tally := &c.rows.tally; c.database.options.WritesSummaries() {
+		c.database.options.PendingRewrites.add(tally.log.listRewrites(), !tally.isIncomplete)
+		tally.reset()
+	}
 }
 
 func (h cachedHeader) getSchemaCookie() [4]byte { return [4]byte(h.schemaFields[:]) }

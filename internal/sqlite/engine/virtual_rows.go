@@ -166,6 +166,22 @@ func (c *connection) wrapUpdate(update updateMethod, hasCommands bool) updateMet
 			}
 			c.rows.tally.isIncomplete = c.rows.tally.isIncomplete || isWord(command, "delete-all") || isWord(command, "rebuild")
 		}
+		if counts.GetTotal() > 0 && (!hasCommands || !isNull(0) || isNull(argumentCount-2)) {
+			readRowID := func(index int32) int64 { return module.Xsqlite3_value_int64(getValue(index)) }
+			switch tally := &c.rows.tally; {
+			case counts.Deleted > 0:
+				tally.addKey(name, keyVacated, readRowID(0))
+			case counts.Updated > 0:
+				tally.addKey(name, keyRewritten, readRowID(0))
+				if rowID := c.getHeap().readInteger(uint32(rowIDOutput)); rowID != 0 {
+					tally.addKey(name, keyRewritten, rowID)
+				}
+			case isGrowthKnown && growth <= 0: // a REPLACE
+				tally.addKey(name, keyRewritten, c.getHeap().readInteger(uint32(rowIDOutput)))
+			case tally.log.hasVacatedKey(name):
+				tally.addKey(name, keyOccupied, c.getHeap().readInteger(uint32(rowIDOutput)))
+			}
+		}
 		// The rest of the growth is the rows that a REPLACE has removed, or those of a command.
 		if rest := growth - int64(counts.Inserted) + int64(counts.Deleted); isGrowthKnown {
 			counts.Add(commitlog.RowCounts{Inserted: uint64(max(rest, 0)), Deleted: uint64(max(-rest, 0))})

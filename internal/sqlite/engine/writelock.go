@@ -109,6 +109,9 @@ func (s *Session) beginWrite(ctx context.Context, main *mainFile) error {
 	if err := s.checkWritable(); err != nil {
 		return err
 	}
+	if s.maintenance != nil && s.maintenance.IsTrial {
+		return main.beginTrial()
+	}
 	if main.level != vfs.LOCK_NONE && main.isStale() {
 		return errBusySnapshot // waiting cannot help
 	}

@@ -26,6 +26,9 @@ func (t *Transaction) commitChanges(ctx context.Context, expected *chain.Checksu
 	if t.work == nil {
 		return base, false, ErrClosed
 	}
+	if t.trial != nil {
+		return base, false, errors.New("cannot commit: the transaction is a trial")
+	}
 	if s.options.Log == nil {
 		return base, false, errors.New("cannot commit: the page store was opened without a log")
 	}

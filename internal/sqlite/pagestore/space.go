@@ -70,6 +70,9 @@ func (t *Transaction) reserveSpace(addedCount int, pageCount uint32) error {
 	s, changes := t.store, &t.work.overlay
 	space := &s.space
 	writtenCount, copyCount := int64(len(changes.pages)+addedCount+changes.spilledCount), int64(2)
+	if t.trial != nil {
+		return t.trial.reserveBytes(s.computeStoredSize(writtenCount))
+	}
 	if writtenCount*int64(s.pageSize) > int64(s.limits.overlayBytes) {
 		copyCount++
 	}
@@ -103,7 +106,11 @@ func (t *Transaction) spillPages() error {
 	s, changes := t.store, &t.work.overlay
 	previousCount := changes.spilledCount
 	err := changes.spillPages(s.directory, s.pageSize)
-	s.space.writer.AddWritten(s.computeStoredSize(int64(changes.spilledCount - previousCount)))
+	reservation := s.space.writer
+	if t.trial != nil {
+		reservation = t.trial.reservation
+	}
+	reservation.AddWritten(s.computeStoredSize(int64(changes.spilledCount - previousCount)))
 	return s.reportDamage(err)
 }
 

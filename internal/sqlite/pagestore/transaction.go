@@ -47,6 +47,8 @@ type Transaction struct {
 	isDeleting, isReplay bool
 	capturedTime         chain.Time
 	changes              string
+	// trial is nil unless BeginTrial has started the transaction.
+	trial *trialSpace
 }
 
 // BeginWrite waits for the write lock, in FIFO order, and returns a Transaction
@@ -70,12 +72,16 @@ func (s *Store) BeginWrite(ctx context.Context) (*Transaction, error) {
 		<-s.writeLock
 		return nil, err
 	}
+	return s.newTransaction(s.acquireState()), nil
+}
+
+// newTransaction takes over a reference to base.
+func (s *Store) newTransaction(base *viewState) *Transaction {
 	work := workspacePool.Get().(*workspace)
 	if work.overlay.pages == nil {
 		work.overlay.pages = make(map[uint32]*version)
 	}
-	base := s.acquireState()
-	return &Transaction{store: s, base: base, work: work, pageCount: base.position.PageCount, retainedCount: base.position.PageCount}, nil
+	return &Transaction{store: s, base: base, work: work, pageCount: base.position.PageCount, retainedCount: base.position.PageCount}
 }
 
 // Base returns the position on which t started.
@@ -187,10 +193,15 @@ func (t *Transaction) endTransaction(publishLocked func()) {
 	s := t.store
 	s.mutex.Lock()
 	wasLast := t.base.releaseReferenceLocked()
-	publishLocked()
-	s.settleSpaceLocked()
-	s.mutex.Unlock()
-	<-s.writeLock
+	if t.trial != nil {
+		s.mutex.Unlock()
+		defer t.trial.reservation.Release()
+	} else {
+		publishLocked()
+		s.settleSpaceLocked()
+		s.mutex.Unlock()
+		<-s.writeLock
+	}
 
 	if wasLast {
 		t.base.closeUndoFile()

@@ -47,9 +47,10 @@ type Hooks struct {
 
 // Fixture is a Database whose log discards its records and is always durable.
 type Fixture struct {
-	Store         *pagestore.Store
-	Database      *engine.Database
-	TempDirectory string
+	Store           *pagestore.Store
+	Database        *engine.Database
+	TempDirectory   string
+	PendingRewrites engine.PendingRewrites
 
 	hooks atomic.Pointer[Hooks]
 }
@@ -88,6 +89,7 @@ func Open(t testing.TB, options Options) *Fixture {
 		Gate: fixture, Limits: options.Limits, Scheduler: options.Scheduler, WritesSummaries: writesSummaries,
 		AllowsNewFunctions: options.AllowsNewFunctions, HeapBudget: options.HeapBudget, TempDirectory: fixture.TempDirectory,
 		Disk: options.TempDisk, Descriptors: options.Descriptors, Owner: cmp.Or(options.Owner, "tenant"),
+		PendingRewrites: &fixture.PendingRewrites,
 	})
 	t.Cleanup(func() {
 		fixture.Database.Close()
