@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,8 +19,9 @@ func describeChange(change rowdiff.Change) string {
 }
 
 func TestLeafComparerEqualsTheDiff(t *testing.T) {
-	var leafCommitCount, otherCommitCount int
-	for seed := range uint64(10) {
+	t.Parallel()
+	var leafCommitCount, otherCommitCount atomic.Int64
+	runSeed := func(t *testing.T, seed uint64) {
 		d, random := openDatabase(t, nil), rand.New(rand.NewPCG(seed, 0))
 		generator := sqlgen.NewRich(seed, sqlgen.RichOptions{OmitsVirtualTables: true})
 		d.commit(fmt.Sprint("PRAGMA page_size=", 512<<random.IntN(4)), "CREATE TABLE first(a)")
@@ -58,7 +60,7 @@ func TestLeafComparerEqualsTheDiff(t *testing.T) {
 				require.NoError(t, err)
 			}
 			if !isComplete {
-				otherCommitCount++
+				otherCommitCount.Add(1)
 				comparer = diff.NewLeafComparer(diff.ListTables())
 				continue
 			}
@@ -67,10 +69,18 @@ func TestLeafComparerEqualsTheDiff(t *testing.T) {
 			}
 			require.ElementsMatch(t, expected, actual, "seed %d", seed)
 			if slices.ContainsFunc(actual, func(change string) bool { return strings.HasPrefix(change, "rich_table") }) {
-				leafCommitCount++
+				leafCommitCount.Add(1)
 			}
 		}
 	}
-	require.Greater(t, leafCommitCount, 200)
-	require.Greater(t, otherCommitCount, 50)
+	t.Cleanup(func() { // It follows the subtests.
+		require.Greater(t, leafCommitCount.Load(), int64(200))
+		require.Greater(t, otherCommitCount.Load(), int64(50))
+	})
+	for seed := range uint64(10) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			runSeed(t, seed)
+		})
+	}
 }
