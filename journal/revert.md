@@ -10,9 +10,33 @@ In a trial, undoing one `UPDATE` without `WHERE` took two exports and a script, 
 | The whole row equals its image after the mistake | Misses a row that was changed and changed back, or deleted and inserted again. A revert then differs from a replay without the mistake. Now `values_only`. |
 | **No later commit has changed the row** | Equals the replay, and names the later txid. Its time grows with the later commits. |
 
-The values are compared in every mode, under the write lock. A write that changes no byte is in no record, so no option sees it. The commit log's row counts do not help: such a statement by itself takes no txid, a count names no row, and a row that is written twice in one commit also counts more than it changes. A warning from them would be absent in the common case and present in harmless ones.
+The values are compared in every mode, under the write lock.
 
 R-trees first had only the comparison of values, as a rare case. The property test overwrote a later write in one of 150 seeds.
+
+## Writes that change nothing
+
+No page shows a write of the values that a row has, which is the trial's case.
+
+| Option | Result |
+|-|-|
+| A conflict whenever a commit counts more rows than it changed | A count names no row, so one unchanged save by an ORM, or one `updated_at` trigger, blocks the whole table |
+| Every written key in the summary | About 9 bytes for the three updates of `oltp`, and no two summaries would be equal, which their dictionary needs |
+| **Only the keys that may not have changed** | None for `oltp`. They are the updates that the hook cannot prove to change a value, and the keys that a transaction writes twice. |
+
+Listing a row that did change is harmless, so the hook need only prove a change. It compares the local part of the old cell with SQLite's registers in place; the public functions would copy both rows against the memory limit. Only a `WITHOUT ROWID` key that continues in overflow pages uses them.
+
+Consecutive keys are one range. Beyond 16,384 ranges in a transaction or 4,096 in a summary, the counts decide: if the commit has as many changed rows of each kind as operations, it hid none. Otherwise, and for a commit without a summary, each reverted row that still exists is `unverified`. `merge_columns` judges by changed values alone, and so reverts both kinds.
+
+A transaction that changes no page takes no txid. Giving it one would make its keys durable, but breaks that promise and costs each unchanged save a replicated commit. Its keys instead wait in the owner's memory for the next commit, and a revert reads them there. A restart or move in between forgets them.
+
+## Parents
+
+A key does not identify a parent, since SQLite reuses the highest rowid. For each key that a row gives up or takes, the scan keeps a hash of the first holder and of the last. A parent is the same if it never left, or returned as it was, as after a revert of its deletion. A deletion and an insertion of one rowid in one commit look like an update, so the summary marks them; of any other key they are a `REPLACE` of one row. Looking up each parent in the past state was not built: it reads the store once for each parent, also if no commit touches that table.
+
+## Rebuilt tables
+
+A migration's copy renumbers hidden rowids, so the rows of a table with a text key were all `changed`. Across a commit whose counts show a copy, the staged rows now take their new rowids by primary key.
 
 ## Comparing the later commits
 
@@ -51,4 +75,4 @@ A revert takes the own rows if that is exact, else the triggers, else a rebuild,
 
 The table is built with its indexes in the temporary database. Under the write lock SQLite copies its records and index entries in order. For 1.1 GB in 2 million rows with two indexes that is 11 of 50 s. Writing in many small transactions under a hidden name would shorten the pause, but a crash would leave a part, and the result would not have one `undo_txid`.
 
-A dry run first wrote the table and rolled it back, so opening the console's dialog stopped the tenant's writes. It now counts the orphans of the staged copy in a read transaction.
+A dry run first wrote the table and rolled it back, so opening the console's dialog stopped the tenant's writes. It now counts the orphans of the staged copy in a read transaction. The dry run of a revert or a virtual table needs SQLite's own checks of the written rows, so it writes a private copy of its snapshot, without the write lock.

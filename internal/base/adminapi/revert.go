@@ -65,13 +65,17 @@ type ConflictReason = failure.ConflictReason
 const (
 	// ConflictChanged means that a later commit has written the row, or another row with its key.
 	ConflictChanged ConflictReason = "changed"
+	// ConflictRewritten means that a later transaction has written the row, and has left it as it was.
+	ConflictRewritten ConflictReason = "rewritten"
+	// ConflictUnverified means that a later commit does not record whether it has rewritten the row.
+	ConflictUnverified ConflictReason = "unverified"
 	// ConflictDeleted means that the row no longer exists.
 	ConflictDeleted ConflictReason = "deleted"
 	// ConflictKeyReused means that a row has the key of the deleted row.
 	ConflictKeyReused ConflictReason = "key_reused"
 	// ConflictConstraint means that the former row violates a UNIQUE, CHECK or NOT NULL constraint.
 	ConflictConstraint ConflictReason = "constraint"
-	// ConflictForeignKey means that the former row lacks its parent, or that other rows refer to the current one.
+	// ConflictForeignKey means that the former row lacks its parent, that another row has the key of that, or that other rows refer to the current one.
 	ConflictForeignKey ConflictReason = "foreign_key"
 )
 

@@ -105,6 +105,7 @@ func (t *Tenant) runUndo(ctx context.Context, write func(context.Context, undo.O
 		Session: session, Engine: t.newEngineOptions(), Memory: t.host.Resources.Memory, Throttle: t.newPastPageOptions(ctx).Throttle,
 	}
 	options.Engine.RefusesDoubleQuotedStrings = nil // It reads only definitions that SQLite has accepted.
+	options.Engine.PendingRewrites = &t.database.pendingRewrites
 	err = write(ctx, options)
 	session.Close()
 	// A conflict describes rows too, so it must not come from a fenced owner or from commits that are not durable.

@@ -18,7 +18,11 @@ const (
 	ignoresViolations = " OR IGNORE"
 )
 
-// applyStages writes the rows. It requires the write lock.
+func computeAttemptLimit(rowCount int64) int64 {
+	return min(max(maxAttemptedRows/max(rowCount, 1), minAttemptCount), maxAttemptCount)
+}
+
+// applyStages writes the rows, in a write transaction.
 func (r *revert) applyStages() adminapi.RevertReport {
 	live := r.readSchema("main")
 	liveIndexes := live.listSearchIndexes()
@@ -82,7 +86,7 @@ func (r *revert) runAttempts(tables []*stage) (isSettled bool) {
 		rowCount += t.rowCount
 	}
 	checks := r.listForeignKeyChecks(tables)
-	for range min(max(maxAttemptedRows/max(rowCount, 1), minAttemptCount), maxAttemptCount) {
+	for range computeAttemptLimit(rowCount) {
 		for _, t := range tables {
 			if t.primaryKey != nil {
 				r.assignRowIDs(t)
@@ -189,7 +193,7 @@ func (r *revert) updateInPlace(t *stage, conflictClause string) []rowFailure {
 		}
 	}
 	values := joinEach(names, ", ", func(_ int, name string) string { return t.buildRevertedValue(name) })
-	assignment := "(" + joinNames("", names) + ") = (SELECT " + values + t.selectPending(false, t.buildStagedMatch("t")) + ")"
+	assignment := "(" + joinNames("", names) + ") = (SELECT " + values + t.selectPending(false, isInPlace+" AND "+t.buildStagedMatch("t")) + ")"
 	if r.execute("UPDATE"+conflictClause+" "+t.getLiveName()+" AS t SET "+assignment+" WHERE "+t.buildMembership(isInPlace)) == expectedCount {
 		return nil
 	}

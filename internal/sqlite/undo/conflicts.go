@@ -55,10 +55,18 @@ func (r *revert) markChangedRows(t *stage) {
 		isReused = "CASE WHEN " + t.buildHasPrimaryKey() + " THEN k.later_txid NOTNULL AND EXISTS (SELECT 1 FROM " + t.getLiveName() +
 			" other WHERE " + buildKeyMatch("other", t.primaryKey, "k.p") + ") ELSE " + isKeyTaken + " END"
 	}
-	r.execute("UPDATE " + t.keys + " AS marked SET reason = found.reason FROM (SELECT k.id, CASE" +
+	isUnverified, unverifiedTxid := "0", chain.Txid(0)
+	if t.unverifiedTxid != nil {
+		isUnverified, unverifiedTxid = "1", *t.unverifiedTxid
+	}
+	r.execute("UPDATE " + t.keys + " AS marked SET reason = found.reason, later_txid = CASE found.reason" +
+		fmt.Sprint(" WHEN ", quoteReason(adminapi.ConflictRewritten), " THEN rewrite_txid WHEN ", quoteReason(adminapi.ConflictUnverified), " THEN ", int64(unverifiedTxid)) +
+		" ELSE later_txid END FROM (SELECT k.id, CASE" +
 		" WHEN k.operation = 'delete' AND " + isReused + " THEN " + quoteReason(adminapi.ConflictKeyReused) +
 		" WHEN k.operation != 'delete' AND " + isAbsent + " THEN " + quoteReason(adminapi.ConflictDeleted) +
 		" WHEN k.later_txid NOTNULL OR k.operation != 'delete' AND NOT " + buildConjunction(isUnchanged) + " THEN " + quoteReason(adminapi.ConflictChanged) +
+		" WHEN k.operation != 'delete' AND k.rewrite_txid NOTNULL THEN " + quoteReason(adminapi.ConflictRewritten) +
+		" WHEN k.operation != 'delete' AND " + isUnverified + " THEN " + quoteReason(adminapi.ConflictUnverified) +
 		" END AS reason FROM " + t.keys + " k CROSS JOIN " + t.images + " i ON i.id = k.id LEFT JOIN " + t.getLiveName() + " t ON " +
 		buildKeyMatch("t", t.key, "k.k") + " LIMIT -1) found WHERE found.reason NOTNULL AND marked.id = found.id")
 	if t.index != nil {
@@ -80,7 +88,7 @@ func (r *revert) assignRowIDs(t *stage) {
 // markReplacedRows gives a deletion and an insertion the conflict of either if they are one row: if they have one primary
 // key, as REPLACE makes them, or else one hidden rowid, as an UPDATE of the primary key makes them.
 func (r *revert) markReplacedRows(t *stage) {
-	isRenamed := "other.k0 = k.k0 AND NOT " + t.buildIsReplaced("k") + " AND NOT " + t.buildIsReplaced("other")
+	isRenamed := "other.id = k.id + k.partner AND NOT " + t.buildIsReplaced("k") + " AND NOT " + t.buildIsReplaced("other")
 	for _, isSameRow := range []string{t.buildSamePrimaryKey("other", "k"), isRenamed} {
 		r.execute("UPDATE " + t.keys + " AS marked SET reason = found.reason, later_txid = found.later_txid FROM (SELECT other.id, k.reason, k.later_txid FROM " +
 			t.keys + " k CROSS JOIN " + t.keys + " other ON " + isSameRow + " WHERE k.reason NOTNULL AND other.reason ISNULL LIMIT -1) found WHERE marked.id = found.id")
@@ -145,9 +153,10 @@ func (r *revert) buildReport(stages []*stage) adminapi.RevertReport {
 		if report.ConflictCount += t.pending.conflictCount; t.pending.conflictCount == 0 {
 			continue
 		}
-		r.visitRows(fmt.Sprint("SELECT operation, reason, later_txid, ", joinNames("", listNumberedNames("k", len(t.key))), " FROM ", t.keys,
+		keyNames := slices.Concat(listNumberedNames("k", len(t.key)), listNumberedNames("p", len(t.primaryKey)))
+		r.visitRows(fmt.Sprint("SELECT operation, reason, later_txid, ", joinNames("", keyNames), " FROM ", t.keys,
 			" WHERE reason NOTNULL ORDER BY id LIMIT ", maxListedConflicts-len(report.Conflicts)), func(row []engine.Value) {
-			key := encodeKey(t.key, row[3:])
+			key := t.encodeKey(row[3:])
 			if listedBytes += len(key) + len(t.name); listedBytes <= maxListedKeyBytes {
 				report.Conflicts = append(report.Conflicts, adminapi.RevertConflict{
 					Table: t.name, Operation: string(row[0].Bytes), Key: key,
@@ -159,14 +168,18 @@ func (r *revert) buildReport(stages []*stage) adminapi.RevertReport {
 	return report
 }
 
-// encodeKey returns the key of a row in the form of a diff.
-func encodeKey(key []keyColumn, values []engine.Value) json.RawMessage {
+// encodeKey takes the values of t.key and then of t.primaryKey. It prefers the latter to a hidden rowid, unless it has a NULL.
+func (t *stage) encodeKey(values []engine.Value) json.RawMessage {
+	key := t.key
+	if declared := values[len(key):]; len(declared) > 0 && !slices.ContainsFunc(declared, func(value engine.Value) bool { return value.Type == engine.Null }) {
+		key, values = t.primaryKey, declared
+	}
 	described := &rowdiff.Table{}
 	for _, column := range key {
 		firstIndex := slices.IndexFunc(key, func(other keyColumn) bool { return other.name == column.name })
 		described.Key = append(described.Key, rowdiff.KeyColumn{Name: column.name, Column: firstIndex})
 	}
-	return rowdiff.EncodeKey(rowdiff.Change{Table: &rowdiff.TablePair{After: described}, Key: values})
+	return rowdiff.EncodeKey(rowdiff.Change{Table: &rowdiff.TablePair{After: described}, Key: values[:len(key)]})
 }
 
 func describeConflicts(report adminapi.RevertReport) string {
@@ -180,6 +193,11 @@ func (r *revert) newConflictError(report adminapi.RevertReport) error {
 	advice := "on_conflict skip reverts the other rows"
 	if limit := r.request.MaxConflictCount; limit != nil {
 		advice = fmt.Sprintf("only %d may be skipped (max_conflict_count)", *limit)
+	}
+	if slices.ContainsFunc(report.Conflicts, func(conflict adminapi.RevertConflict) bool {
+		return conflict.Reason == adminapi.ConflictRewritten || conflict.Reason == adminapi.ConflictUnverified
+	}) {
+		advice += ", and merge_columns also those that are rewritten or unverified"
 	}
 	err := failure.Errorf(failure.Conflict, "the database is unchanged, because the number of conflicting rows is %d (%s); %s",
 		report.ConflictCount, describeConflicts(report), advice)

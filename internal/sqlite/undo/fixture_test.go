@@ -141,7 +141,9 @@ func (d *tenant) OpenPages(_ context.Context, txid chain.Txid) (undo.ClosablePag
 }
 
 func (d *tenant) newOptions() undo.Options {
-	return undo.Options{Session: d.fixture.OpenSession(d.t), StatementTimeout: time.Hour}
+	return undo.Options{
+		Session: d.fixture.OpenSession(d.t), StatementTimeout: time.Hour, Engine: engine.Options{PendingRewrites: &d.fixture.PendingRewrites},
+	}
 }
 
 // revertRange also checks that the outcome names the one commit that it makes, if it makes any.

@@ -22,22 +22,20 @@ type foreignKeyCheck struct {
 	hasReferences bool
 }
 
+func (s *session) listAllForeignKeys() []engine.ForeignKey {
+	if s.err != nil {
+		return nil
+	}
+	keys, err := s.engine.ListForeignKeys(s.timedCtx)
+	s.setError(err)
+	return keys
+}
+
 func (r *revert) listForeignKeyChecks(tables []*stage) (checks []*foreignKeyCheck) {
-	if r.err != nil {
-		return nil
-	}
-	keys, err := r.engine.ListForeignKeys(r.timedCtx)
-	r.setError(err)
-	findStage := func(name string) *stage {
-		if index := slices.IndexFunc(tables, func(t *stage) bool { return isSameName(t.name, name) }); index >= 0 {
-			return tables[index]
-		}
-		return nil
-	}
-	for number, key := range keys {
-		check := &foreignKeyCheck{ForeignKey: key, child: findStage(key.Child), references: "temp." + quote(fmt.Sprint("bilberry references ", number))}
+	for number, key := range r.listAllForeignKeys() {
+		check := &foreignKeyCheck{ForeignKey: key, child: findStage(tables, key.Child), references: "temp." + quote(fmt.Sprint("bilberry references ", number))}
 		if key.ParentColumns != nil {
-			check.parent = findStage(key.Parent)
+			check.parent = findStage(tables, key.Parent)
 		}
 		if check.parent != nil {
 			check.childTable = r.describeTable(key.Child)
@@ -140,13 +138,13 @@ func (r *revert) findForeignKeyFailures(checks []*foreignKeyCheck) (failures []r
 			failures = append(failures, r.findFailure(c.parent, assignment,
 				"SELECT r.id FROM "+c.references+" r"+child+buildKeyMatch("c", c.childTable.key, "r.k")+" WHERE "+c.buildIsOrphan())...)
 		}
-		if c.child == nil {
+		if failures = append(failures, r.findAdoptingParents(c)...); c.child == nil {
 			continue
 		}
 		if mask := c.child.findMask(c.ChildColumns); c.child.pending.Inserted > 0 || c.child.updatedMask&mask != 0 {
 			failures = append(failures, r.findFailure(c.child, assignment, fmt.Sprint("SELECT k.id FROM ", c.child.keys, " k", child,
 				c.child.buildLiveMatch("c"), " WHERE k.reason ISNULL AND k.operation != 'insert' AND k.mask & ", mask, " AND (",
-				c.buildIsOrphan(), " OR ", c.buildHasOtherParent(), ")"))...)
+				c.buildIsOrphan(), " OR ", c.buildHasOtherParent(), " OR ", r.buildHasReplacedParent(c), ")"))...)
 		}
 	}
 	return failures

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"iter"
 	"math"
 	"slices"
 	"time"
@@ -45,6 +44,8 @@ const (
 	// windowBytes bounds the pages of the commits that are read ahead. A larger commit is compared in its stored states.
 	windowBytes         = 4 << 20
 	prefetchConcurrency = 128
+	// decodedSummaryFactor is the most memory that a byte of a summary needs once it is decoded.
+	decodedSummaryFactor = 12
 	// The write lock is taken once a round of catching up was as short as shortRoundDuration. If the rounds
 	// stop getting shorter, it is taken after one of up to maxRoundDuration.
 	shortRoundDuration = 10 * time.Millisecond
@@ -62,12 +63,15 @@ type historyScan struct {
 	history History
 	memory  *resource.Reservation
 
+	// followedStages and followedKeys are what the commits are compared for.
+	followedStages []*stage
+	followedKeys   []*followedKey
 	// current is the state up to which the commits have been compared.
 	current *replayedState
 	// stored is the base of current, unless that is the last reverted commit.
 	stored  ClosablePages
 	schemas rowdiff.SchemaCache
-	// leaves has the tables of the stages as the last full comparison found them. It is nil before that, and with an R-tree.
+	// leaves has their tables as the last full comparison found them. It is nil before that, and with an R-tree.
 	leaves *rowdiff.LeafComparer
 
 	window          []loggedCommit
@@ -79,14 +83,32 @@ type loggedCommit struct {
 	position chain.Position
 	patches  []chain.PagePatch
 	pages    []uint32
-	// isUnrelated is set if its summary shows that it has changed neither the schema nor a staged table.
+	changes  commitlog.Changes
+	// isRestore is set for an in-place restore and for a gap, which write no row but change the state.
+	isRestore bool
+	// isUnrelated is set if its summary shows that it has changed neither the schema nor a followed table.
 	isUnrelated bool
 }
 
 func (r *revert) newHistoryScan(history History) *historyScan {
-	scan := &historyScan{revert: r, history: history, memory: r.options.Memory.NewReservation(r.options.Engine.Owner)}
-	scan.setBase(r.after.pages)
-	return scan
+	return &historyScan{revert: r, history: history, memory: r.options.Memory.NewReservation(r.options.Engine.Owner)}
+}
+
+// start precedes the comparison of the later commits.
+func (h *historyScan) start() {
+	if h.isNeeded() {
+		h.followParents()
+		h.followedStages, h.followedKeys, h.leaves = h.stages, h.keys, nil
+		h.setBase(h.after.pages)
+	}
+}
+
+// compareRange follows keys through the reverted commits.
+func (h *historyScan) compareRange(keys []*followedKey) {
+	if h.followedKeys, h.leaves = keys, nil; len(keys) > 0 {
+		h.setBase(h.before.pages)
+		h.compareThrough(h.after.getTxid())
+	}
 }
 
 func (h *historyScan) setBase(base chain.PageSource) {
@@ -174,13 +196,15 @@ func (h *historyScan) compareThrough(lastTxid chain.Txid) {
 		}
 		if h.compareRecords(from); h.err == nil {
 			// The diff compares whole tables if the checksums show that pages are missing from its list.
-			h.setError(explainHistoryError(h.compareStoredCommit(loggedCommit{position: chain.Position{Txid: to}})))
+			h.setError(explainHistoryError(h.compareStoredCommit(loggedCommit{position: chain.Position{Txid: to}, isRestore: true})))
 		}
 	}
 	h.compareRecords(lastTxid)
-	for _, t := range h.stages {
-		t.laterKeys.flush()
-		t.laterPrimaryKeys.flush()
+	for _, t := range h.followedStages {
+		t.flushMarks()
+	}
+	for _, p := range h.followedKeys {
+		p.events.flush()
 	}
 }
 
@@ -205,8 +229,10 @@ func (h *historyScan) compareRecords(lastTxid chain.Txid) {
 		if !record.Final {
 			continue
 		}
-		commit.position, commit.isUnrelated = record.Position, h.isUnrelated(record.Summary)
-		h.window, h.windowPageCount = append(h.window, commit), h.windowPageCount+len(commit.pages)
+		commit.changes, _ = commitlog.DecodeChanges(record.Summary.Changes)
+		commit.position, commit.isRestore, commit.isUnrelated = record.Position, commitlog.IsRestore(record.Summary.Changes), h.isUnrelated(commit.changes)
+		summaryPageCount := decodedSummaryFactor * len(record.Summary.Changes) / h.current.PageSize()
+		h.window, h.windowPageCount = append(h.window, commit), h.windowPageCount+len(commit.pages)+summaryPageCount
 		if h.windowPageCount >= windowLimit {
 			h.compareWindow()
 			progress.Report(h.ctx, fmt.Sprintf("compare later commits, %d to go", lastTxid-record.Txid), 0, 0)
@@ -229,11 +255,13 @@ func explainHistoryError(err error) error {
 
 // isUnrelated does not rely on the row counts of virtual tables, which may appear under other names.
 // A commit without any counted row may be a VACUUM.
-func (h *historyScan) isUnrelated(summary chain.Summary) bool {
-	changes, _ := commitlog.DecodeChanges(summary.Changes)
-	return len(changes.Tables) > 0 && !changes.IsSchemaChanged && !slices.ContainsFunc(h.stages, func(t *stage) bool {
-		return t.index != nil || slices.ContainsFunc(changes.Tables, func(changed commitlog.Table) bool { return isSameName(changed.Name, t.name) })
-	})
+func (h *historyScan) isUnrelated(changes commitlog.Changes) bool {
+	isCounted := func(name string) bool {
+		return slices.ContainsFunc(changes.Tables, func(changed commitlog.Table) bool { return isSameName(changed.Name, name) })
+	}
+	return len(changes.Tables) > 0 && !changes.IsSchemaChanged &&
+		!slices.ContainsFunc(h.followedStages, func(t *stage) bool { return t.index != nil || isCounted(t.name) }) &&
+		!slices.ContainsFunc(h.followedKeys, func(p *followedKey) bool { return !p.isLost && isCounted(p.table) })
 }
 
 func (c loggedCommit) isLarge() bool { return len(c.patches) < len(c.pages) }
@@ -262,6 +290,10 @@ func (h *historyScan) compareWindow() {
 	}
 	for index := 0; index < len(h.window) && h.err == nil; index++ {
 		commit := h.window[index]
+		commit.isUnrelated = h.isUnrelated(commit.changes) // An earlier commit may have renamed a parent.
+		for _, t := range h.followedStages {
+			h.markRewrites(t, commit.changes.Rewrites, commit.changes.ListsRewrites || commit.isRestore, commit.position.Txid)
+		}
 		isOverlayFull := index == len(h.window)-1 && h.current.overlay.sizeBytes >= overlayBytes-windowBytes
 		if isOverlayFull || commit.isLarge() {
 			h.setError(explainHistoryError(h.compareStoredCommit(commit)))
@@ -288,12 +320,9 @@ func (h *historyScan) replayCommit(commit loggedCommit) error {
 		changes, isComplete, err = h.leaves.CompareCommit(h.ctx, next, next.changed)
 	}
 	if err == nil && !isComplete {
-		err = h.compareStates(next, slices.Values(commit.pages))
-	}
-	for index, tableChanges := range changes {
-		for _, change := range tableChanges {
-			h.markLaterChange(h.stages[index], change, commit.position.Txid)
-		}
+		err = h.compareStates(next, commit)
+	} else if err == nil {
+		h.markLeafChanges(changes, commit)
 	}
 	h.current.absorb(next, commit)
 	h.current = next
@@ -310,31 +339,77 @@ func (h *historyScan) compareStoredCommit(commit loggedCommit) error {
 	if commit.isUnrelated {
 		return nil
 	}
-	return h.compareStates(stored, slices.Values(commit.pages))
+	return h.compareStates(stored, commit)
+}
+
+// markLeafChanges takes the changes of each followed stage, and then of each followed key.
+func (h *historyScan) markLeafChanges(changes [][]rowdiff.Change, commit loggedCommit) {
+	for index, t := range h.followedStages {
+		for _, change := range changes[index] {
+			h.markLaterChange(t, change, commit.position.Txid)
+		}
+		h.checkIncompleteRewrites(t, commit)
+	}
+	for index, p := range h.followedKeys {
+		rewrites := commit.findRewrites(p.table)
+		for _, change := range changes[len(h.followedStages)+index] {
+			p.addChange(change, commit.position.Txid, rewrites)
+		}
+		p.finishCommit()
+	}
+}
+
+// findRewrites returns nil if c does not list its rewrites.
+func (c loggedCommit) findRewrites(table string) *commitlog.Rewrites {
+	if !c.changes.ListsRewrites {
+		return nil
+	}
+	return new(findRewrites(c.changes.Rewrites, table))
 }
 
 // compareStates marks the staged rows in which next differs from h.current.
-func (h *historyScan) compareStates(next chain.PageSource, changedPages iter.Seq[uint32]) error {
+func (h *historyScan) compareStates(next chain.PageSource, commit loggedCommit) error {
 	options := h.options.newDiffOptions()
-	options.ChangedPages, options.Schemas = changedPages, &h.schemas
+	options.ChangedPages, options.Schemas = slices.Values(commit.pages), &h.schemas
 	diff, err := rowdiff.Open(h.ctx, h.current, next, options)
 	if err != nil {
 		return err
 	}
 	defer diff.Close()
-	pairs, stagedPairs := diff.ListTables(), make([]*rowdiff.TablePair, len(h.stages))
-	for index, t := range h.stages {
-		switch stagedPairs[index] = h.findPair(t, pairs, next.Position().Txid); {
-		case stagedPairs[index] == nil:
+	pairs, txid := diff.ListTables(), commit.position.Txid
+	var followedPairs []*rowdiff.TablePair
+	for _, t := range h.followedStages {
+		pair, counts := h.findPair(t, pairs, txid), findCounts(commit.changes, t.name)
+		switch followedPairs = append(followedPairs, pair); {
+		case pair == nil:
 			return nil // The revert is refused.
 		case t.isSpatial():
 			h.markLaterSpatialChanges(t, diff, next)
-		case diff.MayDiffer(stagedPairs[index]):
-			h.markLaterChanges(t, diff, stagedPairs[index], next)
+		case !diff.MayDiffer(pair):
+		case t.mayBeRebuilt(counts):
+			h.followRebuild(t, diff, pair, txid)
+			h.markRewrites(t, commit.changes.Rewrites, true, txid) // They may have the new rowids.
+		default:
+			h.markLaterChanges(t, diff, pair, next)
+		}
+		if h.checkIncompleteRewrites(t, commit); counts.IsSchemaChanged && hasUpdatedCopy(commit.changes, pairs) {
+			h.markUnverified(t, txid)
 		}
 	}
-	if !slices.ContainsFunc(h.stages, (*stage).isSpatial) {
-		h.leaves = diff.NewLeafComparer(stagedPairs)
+	h.followedKeys = slices.DeleteFunc(slices.Clone(h.followedKeys), func(p *followedKey) bool {
+		pair := p.followSchema(pairs)
+		if pair == nil {
+			return true
+		}
+		if followedPairs = append(followedPairs, pair); diff.MayDiffer(pair) {
+			rewrites := commit.findRewrites(p.table)
+			h.visitChanges(diff, pair, func(change rowdiff.Change) { p.addChange(change, txid, rewrites) })
+		}
+		p.finishCommit()
+		return false
+	})
+	if !slices.ContainsFunc(h.followedStages, (*stage).isSpatial) {
+		h.leaves = diff.NewLeafComparer(followedPairs)
 	}
 	return nil
 }

@@ -89,6 +89,7 @@ func (h *historyScan) markLaterChanges(t *stage, diff *rowdiff.Diff, pair *rowdi
 }
 
 func (h *historyScan) markLaterChange(t *stage, change rowdiff.Change, txid chain.Txid) {
+	t.countChange(change.Operation)
 	layout := t.getLayout(change.Table)
 	mask := layout.findChangedColumns(change, h.request.MergeColumns)
 	if mask == 0 {

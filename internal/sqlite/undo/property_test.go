@@ -59,13 +59,17 @@ type randomHistory struct {
 	random       *rand.Rand
 	generator    *sqlgen.RichGenerator
 	rows, rowIDs []rowSet
+	// rewrites has the rows that rewriteRandomly has written after each txid.
+	rewrites map[chain.Txid]rowSet
+	// lastGeneratedTxid is the latest txid that a generated transaction has made or followed. The rows that it rewrites are unknown.
+	lastGeneratedTxid chain.Txid
 }
 
 func newRandomHistory(t *testing.T, seed uint64, options sqlgen.RichOptions) *randomHistory {
 	random := rand.New(rand.NewPCG(seed, 2))
 	h := &randomHistory{
 		tenant: openTenant(t, enginetest.Options{PageSize: 1024 << random.IntN(3), AutoVacuum: random.IntN(3)}),
-		random: random, generator: sqlgen.NewRich(seed, options),
+		random: random, generator: sqlgen.NewRich(seed, options), rewrites: map[chain.Txid]rowSet{},
 	}
 	h.recordRows()
 	h.commit(notesSchema)
@@ -80,7 +84,10 @@ func (h *randomHistory) recordRows() {
 }
 
 func (h *randomHistory) commitRandomly() {
-	defer h.recordRows()
+	defer func() {
+		h.recordRows()
+		h.lastGeneratedTxid = chain.Txid(len(h.images) - 1)
+	}()
 	if h.random.IntN(3) > 0 {
 		h.run(h.generator.NextTransaction()...)
 		return
@@ -98,6 +105,27 @@ func (h *randomHistory) commitRandomly() {
 			"UPDATE notes SET slug = next FROM (SELECT id AS other, -1 - coalesce(lead(slug) OVER (ORDER BY id), first_value(slug) OVER (ORDER BY id)) AS next " +
 			"FROM notes WHERE slug < 0) WHERE id = other",
 	}[h.random.IntN(6)])
+}
+
+// rewriteRandomly gives some rows of a generated table the values that they have.
+func (h *randomHistory) rewriteRandomly() {
+	names := h.queryNames("SELECT name FROM pragma_table_list WHERE type = 'table' AND name LIKE 'rich_table%' ORDER BY name")
+	if len(names) == 0 {
+		return
+	}
+	name, txid := names[h.random.IntN(len(names))], chain.Txid(len(h.images)-1)
+	columns := h.queryNames("SELECT name FROM pragma_table_info('" + name + "')")
+	key := append(h.queryNames("SELECT name FROM pragma_table_info('"+name+"') WHERE pk ORDER BY pk"), "rowid")
+	key = key[:max(len(key)-1, 1)]
+	if h.rewrites[txid] == nil {
+		h.rewrites[txid] = rowSet{}
+	}
+	for _, row := range h.queryRows(fmt.Sprintf("UPDATE %s SET %s = %[2]s WHERE id %% 7 = %d RETURNING %s",
+		name, columns[h.random.IntN(len(columns))], h.random.IntN(7), strings.Join(key, ", "))) {
+		h.rewrites[txid][name+" "+strings.Join(row, " ")] = ""
+	}
+	h.recordState()
+	h.recordRows()
 }
 
 // listLaterChanges returns the last image of each row that the commits after txid have written.
@@ -129,12 +157,18 @@ func (h *randomHistory) requireExplainedRefusal(err error) {
 	require.Regexp(h.t, "a revert undoes only row changes|cannot be reverted, because (txid|it has)|conflicting rows", err.Error())
 }
 
-type revertCounters struct{ exactCount, skippedCount atomic.Int64 }
+type revertCounters struct{ exactCount, skippedCount, rewrittenCount atomic.Int64 }
 
 func (h *randomHistory) checkRevert(counters *revertCounters) {
 	first, last := h.drawRange()
 	current, reverted, later := h.rows[len(h.rows)-1], listChanges(h.rows[last], h.rows[first-1]), listLaterChanges(h.rows, last)
 	hasOverlap := hasCommonKey(reverted, later) || hasCommonKey(listChanges(h.rowIDs[last], h.rowIDs[first-1]), listLaterChanges(h.rowIDs, last))
+	rewritten := rowSet{}
+	for txid, rows := range h.rewrites {
+		if txid >= last {
+			maps.Copy(rewritten, rows)
+		}
+	}
 	report, err := h.revertRange(first, last, failOnConflict)
 	if report.ConflictCount > 0 {
 		require.Error(h.t, err)
@@ -150,6 +184,10 @@ func (h *randomHistory) checkRevert(counters *revertCounters) {
 	h.checkIntegrity()
 	h.checkNotes()
 	actual := h.rows[len(h.rows)-1]
+	require.False(h.t, hasCommonKey(listChanges(current, actual), rewritten), "txids %d to %d", first, last)
+	if hasCommonKey(reverted, rewritten) {
+		counters.rewrittenCount.Add(1)
+	}
 	if report.ConflictCount == 0 {
 		expected := maps.Clone(h.rows[first-1])
 		maps.Copy(expected, later)
@@ -167,7 +205,8 @@ func (h *randomHistory) checkRevert(counters *revertCounters) {
 	}
 	for _, conflict := range report.Conflicts {
 		isConstraint := conflict.Reason == adminapi.ConflictConstraint || conflict.Reason == adminapi.ConflictForeignKey
-		require.True(h.t, isConstraint || hasOverlap, "%s %s: %s", conflict.Table, conflict.Key, conflict.Reason)
+		mayBeRewritten := conflict.Reason == adminapi.ConflictRewritten && (hasCommonKey(reverted, rewritten) || h.lastGeneratedTxid >= last)
+		require.True(h.t, isConstraint || hasOverlap || mayBeRewritten, "%s %s: %s", conflict.Table, conflict.Key, conflict.Reason)
 	}
 }
 
@@ -183,12 +222,15 @@ func runSeeds(t *testing.T, run func(t *testing.T, seed uint64)) {
 }
 
 func TestRevertEqualsReplayWithoutTheCommit(t *testing.T) {
+	t.Parallel()
 	var counters revertCounters
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		h := newRandomHistory(t, seed, sqlgen.RichOptions{OmitsAlterations: true})
 		for range 25 {
 			for range 1 + h.random.IntN(4) {
-				h.commitRandomly()
+				if h.commitRandomly(); h.random.IntN(4) == 0 {
+					h.rewriteRandomly()
+				}
 			}
 			h.checkRevert(&counters)
 		}
@@ -196,14 +238,16 @@ func TestRevertEqualsReplayWithoutTheCommit(t *testing.T) {
 	t.Logf("%d reverts changed rows without a conflict, and %d skipped conflicts", counters.exactCount.Load(), counters.skippedCount.Load())
 	require.Greater(t, counters.exactCount.Load(), int64(*seedCount))
 	require.Greater(t, counters.skippedCount.Load(), int64(*seedCount))
+	require.Positive(t, counters.rewrittenCount.Load())
 }
 
 // TestRevertFollowsPrimaryKeysAcrossHiddenRowIDs has commits that give the rowids of a table to other rows.
 func TestRevertFollowsPrimaryKeysAcrossHiddenRowIDs(t *testing.T) {
+	t.Parallel()
 	var counters revertCounters
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		h := newRandomHistory(t, seed, sqlgen.RichOptions{})
-		h.commit("CREATE TABLE tags(name TEXT PRIMARY KEY, version)")
+		h.commit(`CREATE TABLE "tags"(name TEXT PRIMARY KEY, version)`)
 		h.recordRows()
 		for round := range 20 {
 			for index := range 1 + h.random.IntN(4) {
@@ -216,8 +260,11 @@ func TestRevertFollowsPrimaryKeysAcrossHiddenRowIDs(t *testing.T) {
 					reload, fmt.Sprintf("REPLACE INTO tags VALUES (%d, %d)", name, version), fmt.Sprintf("DELETE FROM tags WHERE name = %d", name),
 					fmt.Sprintf("UPDATE tags SET version = %d WHERE name = %d", version, name),
 					fmt.Sprintf("UPDATE OR IGNORE tags SET name = %d WHERE name = %d", h.random.IntN(8), name),
-				}[h.random.IntN(5)])
+					"CREATE TABLE copy(name TEXT PRIMARY KEY, version); INSERT INTO copy SELECT name, version FROM tags ORDER BY name % 3, name; " +
+						"DROP TABLE tags; ALTER TABLE copy RENAME TO tags",
+				}[h.random.IntN(6)])
 				h.recordRows()
+				h.lastGeneratedTxid = chain.Txid(len(h.images) - 1)
 			}
 			h.checkRevert(&counters)
 		}
@@ -226,6 +273,7 @@ func TestRevertFollowsPrimaryKeysAcrossHiddenRowIDs(t *testing.T) {
 }
 
 func TestRevertAcrossAlterationsKeepsConstraintsOrIsRefused(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		h := newRandomHistory(t, seed, sqlgen.RichOptions{})
 		for range 20 {
@@ -245,6 +293,7 @@ func TestRevertAcrossAlterationsKeepsConstraintsOrIsRefused(t *testing.T) {
 }
 
 func TestRestoredTableEqualsThePastOne(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		h := newRandomHistory(t, seed, sqlgen.RichOptions{})
 		describe := func(name string) string {

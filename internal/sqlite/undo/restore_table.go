@@ -37,7 +37,7 @@ func RestoreTable(
 	ctx context.Context, past chain.PageSource, request adminapi.RestoreTableRequest, options Options,
 ) (adminapi.RestoreTableReport, adminapi.UndoOutcome, error) {
 	r := &tableRestore{
-		session: startLiveSession(ctx, options, past), options: options, request: request,
+		session: startLiveSession(ctx, options, request.DryRun, past), options: options, request: request,
 		past: openPastState(ctx, past, options), copies: map[string]*tableCopy{},
 		report: adminapi.RestoreTableReport{Indexes: []string{}, Triggers: []string{}, SearchIndexes: []string{}},
 	}

@@ -32,6 +32,7 @@ func (d *tenant) requireRestore(request adminapi.RestoreTableRequest) adminapi.R
 }
 
 func TestDroppedTableReturnsWithItsSearchIndexes(t *testing.T) {
+	t.Parallel()
 	d := openTenant(t, enginetest.Options{}, notesSchema+twoNotes+"; CREATE INDEX by_x ON notes(x)",
 		"UPDATE notes SET body = 'z'; INSERT INTO notes(id, body, x) VALUES (3, 'c', 3)", "DROP TABLE notes; DROP TABLE stored")
 	require.Equal(t, adminapi.RestoreTableReport{
@@ -46,6 +47,7 @@ func TestDroppedTableReturnsWithItsSearchIndexes(t *testing.T) {
 }
 
 func TestCopyHasItsOwnIndexesAndTriggers(t *testing.T) {
+	t.Parallel()
 	d := openTenant(t, enginetest.Options{}, notesSchema+twoNotes+`; CREATE INDEX by_x ON notes(x) WHERE notes.x > 0;
 		CREATE TRIGGER touch AFTER UPDATE OF body ON main.notes BEGIN UPDATE notes SET views = views + 1 WHERE id = new.id; END`)
 	report := d.requireRestore(adminapi.RestoreTableRequest{Table: "notes", NewName: `old "notes"`})
@@ -59,6 +61,7 @@ func TestCopyHasItsOwnIndexesAndTriggers(t *testing.T) {
 }
 
 func TestForeignKeyActionFiresNoTriggerOfACopy(t *testing.T) {
+	t.Parallel()
 	d := openTenant(t, enginetest.Options{}, family+`; CREATE TABLE log(event);
 		CREATE TABLE n(p REFERENCES p ON DELETE SET NULL); INSERT INTO n VALUES (1);
 		CREATE TRIGGER c_delete AFTER DELETE ON c BEGIN INSERT INTO log VALUES ('delete'); END;
@@ -71,6 +74,7 @@ func TestForeignKeyActionFiresNoTriggerOfACopy(t *testing.T) {
 }
 
 func TestTriggerWhoseTableIsMissingIsReportedOrLeftOutOfACopy(t *testing.T) {
+	t.Parallel()
 	d := openTenant(t, enginetest.Options{}, customers+`; CREATE TABLE log(line);
 		CREATE TRIGGER logged AFTER UPDATE ON c BEGIN INSERT INTO log VALUES (new.id); END;
 		CREATE TRIGGER touch AFTER INSERT ON c BEGIN UPDATE c SET seen = 1 WHERE id = new.id; END`, "DROP TABLE c; DROP TABLE log")
@@ -81,6 +85,7 @@ func TestTriggerWhoseTableIsMissingIsReportedOrLeftOutOfACopy(t *testing.T) {
 }
 
 func TestReplacementKeepsChildrenAndTheSequence(t *testing.T) {
+	t.Parallel()
 	d := openTenant(t, enginetest.Options{}, `CREATE TABLE p(id INTEGER PRIMARY KEY AUTOINCREMENT, name);
 		CREATE TABLE c(p REFERENCES p ON DELETE CASCADE); INSERT INTO p VALUES (1, 'a'); INSERT INTO c VALUES (1)`,
 		"UPDATE p SET name = 'bad'; INSERT INTO p VALUES (8, 'later'); INSERT INTO c VALUES (8)")
@@ -94,6 +99,7 @@ func TestReplacementKeepsChildrenAndTheSequence(t *testing.T) {
 }
 
 func TestRowsThatViolatedACheckReturnAsTheyWere(t *testing.T) {
+	t.Parallel()
 	d := openTenant(t, enginetest.Options{})
 	d.run("PRAGMA ignore_check_constraints = ON")
 	d.commit("CREATE TABLE t(a CHECK (a > 0)); INSERT INTO t VALUES (-1)")
@@ -103,6 +109,7 @@ func TestRowsThatViolatedACheckReturnAsTheyWere(t *testing.T) {
 }
 
 func TestOrphansNeedPermission(t *testing.T) {
+	t.Parallel()
 	d := openTenant(t, enginetest.Options{}, family, "DELETE FROM p WHERE id = 1")
 	request := adminapi.RestoreTableRequest{Table: "c", NewName: "old"}
 	d.requireRefusedRestore(failure.Conflict, "restore their parents first", request)
@@ -111,6 +118,7 @@ func TestOrphansNeedPermission(t *testing.T) {
 }
 
 func TestDryRunOfARestoreNeedsNoWriteLock(t *testing.T) {
+	t.Parallel()
 	d := openTenant(t, enginetest.Options{}, family+`; CREATE TABLE "it's"(id INTEGER PRIMARY KEY, parent REFERENCES "it's", p REFERENCES p);
 		INSERT INTO "it's" VALUES (1, NULL, NULL), (2, 1, NULL)`, `DELETE FROM "it's"; INSERT INTO p VALUES (3, 'c'); INSERT INTO c VALUES (30, 3)`)
 	d.run("BEGIN IMMEDIATE")
@@ -122,6 +130,7 @@ func TestDryRunOfARestoreNeedsNoWriteLock(t *testing.T) {
 }
 
 func TestVirtualTablesAreRestored(t *testing.T) {
+	t.Parallel()
 	d := openTenant(t, enginetest.Options{}, `CREATE VIRTUAL TABLE s USING fts5(body, content=''); INSERT INTO s(rowid, body) VALUES (7, 'word');
 		INSERT INTO s(s, rank) VALUES ('rank', 'bm25(2.0)'); CREATE VIRTUAL TABLE r USING rtree(id, a, b, +label); INSERT INTO r VALUES (1, 2, 3, 'x')`,
 		"INSERT INTO s(s) VALUES ('delete-all'); DROP TABLE r")
@@ -133,12 +142,14 @@ func TestVirtualTablesAreRestored(t *testing.T) {
 }
 
 func TestRenamedTableKeepsTheNamesOfItsIndexes(t *testing.T) {
+	t.Parallel()
 	d := openTenant(t, enginetest.Options{}, customers+"; CREATE INDEX by_plan ON c(plan)", "ALTER TABLE c RENAME TO d")
 	require.Equal(t, []string{"by_plan_2"}, d.requireRestore(adminapi.RestoreTableRequest{Table: "c"}).Indexes)
 	d.checkIntegrity()
 }
 
 func TestRestoreRefusesWhatWouldBeWrong(t *testing.T) {
+	t.Parallel()
 	d := openTenant(t, enginetest.Options{}, notesSchema+twoNotes+"; CREATE VIEW v AS SELECT 1; CREATE TABLE plain(a); CREATE TABLE other(a)",
 		`CREATE TRIGGER feed AFTER INSERT ON other BEGIN INSERT INTO stored VALUES (new.a); END`)
 	for reason, request := range map[string]adminapi.RestoreTableRequest{

@@ -30,6 +30,9 @@ type revert struct {
 	before, after *pastState
 
 	stages []*stage
+	keys   []*followedKey
+	// reassignedParents has the stages in which the commits have passed a referenced key from one row to another.
+	reassignedParents []*stage
 	// pastIndexes has the virtual tables of after, and changedIndexes those whose shadow tables the commits have changed.
 	pastIndexes, changedIndexes []*searchIndex
 	// sequences has the AUTOINCREMENT counters that the commits have changed, as they were before.
@@ -42,7 +45,7 @@ func Revert(
 	ctx context.Context, commits Commits, history History, request adminapi.RevertRequest, options Options,
 ) (adminapi.RevertReport, adminapi.UndoOutcome, error) {
 	r := &revert{
-		session: startLiveSession(ctx, options, commits.Before, commits.After), options: options, request: request,
+		session: startLiveSession(ctx, options, request.DryRun, commits.Before, commits.After), options: options, request: request,
 		before: openPastState(ctx, commits.Before, options), after: openPastState(ctx, commits.After, options),
 		sequences: map[string]int64{},
 	}
@@ -53,11 +56,15 @@ func Revert(
 	r.stageCommits(commits)
 	scan := r.newHistoryScan(history)
 	defer scan.close()
+	scan.start()
 	scan.catchUp()
 
+	// A dry run holds no lock, so a commit that it does not see may take over the pending rewrites.
+	scan.markPendingRewrites(options.Engine.PendingRewrites.List())
 	undoTxid := r.beginWrite()
 	progress.Report(ctx, "write", 0, 0)
 	scan.finish(undoTxid)
+	scan.markPendingRewrites(options.Engine.PendingRewrites.List())
 	report := r.applyStages()
 	if r.hasTooManyConflicts(report) {
 		r.setError(r.newConflictError(report))

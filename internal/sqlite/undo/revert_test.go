@@ -82,33 +82,33 @@ var revertCases = map[string]revertCase{
 	},
 	"reused hidden rowid of a table with a primary key": {
 		setup: users, mistake: "DELETE FROM u", later: []string{"INSERT INTO u VALUES ('eve', 'e'), ('bob', 'new')"},
-		query: "SELECT * FROM u ORDER BY 1", expected: "'ada' 'a'; 'bob' 'new'; 'eve' 'e'", conflicts: []string{`u {"rowid":2} key_reused`},
+		query: "SELECT * FROM u ORDER BY 1", expected: "'ada' 'a'; 'bob' 'new'; 'eve' 'e'", conflicts: []string{`u {"name":"bob"} key_reused`},
 	},
 	"primary key that was inserted and deleted again": {
 		setup: users, mistake: "DELETE FROM u WHERE name = 'ada'", later: []string{"INSERT INTO u VALUES ('ada', 'x')", "DELETE FROM u WHERE name = 'ada'"},
-		query: "SELECT name FROM u", expected: "'bob'", conflicts: []string{`u {"rowid":1} changed`},
+		query: "SELECT name FROM u", expected: "'bob'", conflicts: []string{`u {"name":"ada"} changed`},
 	},
 	"replaced row stays if its former image cannot return": {
 		setup: users, mistake: "REPLACE INTO u VALUES ('ada', 'x')", later: []string{"INSERT INTO u VALUES ('eve', 'a')"},
-		query: "SELECT * FROM u ORDER BY 1", expected: "'ada' 'x'; 'bob' 'b'; 'eve' 'a'", conflicts: []string{`u {"rowid":1} constraint`, `u {"rowid":3} constraint`},
+		query: "SELECT * FROM u ORDER BY 1", expected: "'ada' 'x'; 'bob' 'b'; 'eve' 'a'", conflicts: []string{`u {"name":"ada"} constraint`, `u {"name":"ada"} constraint`},
 	},
 	"rows that were inserted again in another order": {
 		setup:   users + "; INSERT INTO u VALUES ('cy', 'c')",
 		mistake: "DELETE FROM u; INSERT INTO u VALUES ('cy', 1), ('ada', 2), ('bob', 3)", later: []string{"DELETE FROM u WHERE name = 'cy'"},
-		query: "SELECT * FROM u ORDER BY 1", expected: "'ada' 'a'; 'bob' 'b'", conflicts: []string{`u {"rowid":1} deleted`, `u {"rowid":3} deleted`},
+		query: "SELECT * FROM u ORDER BY 1", expected: "'ada' 'a'; 'bob' 'b'", conflicts: []string{`u {"name":"cy"} deleted`, `u {"name":"cy"} deleted`},
 	},
 	"changed primary key keeps its hidden rowid": {
 		setup: users, mistake: "UPDATE u SET name = upper(name)", query: "SELECT rowid, name FROM u ORDER BY 1", expected: "1 'ada'; 2 'bob'",
 	},
 	"row with a changed primary key is not duplicated": {
 		setup: users, mistake: "UPDATE u SET name = upper(name)", later: []string{"UPDATE u SET email = 'x' WHERE name = 'ADA'"},
-		query: "SELECT name FROM u ORDER BY 1", expected: "'ADA'; 'bob'", conflicts: []string{`u {"rowid":1} changed`, `u {"rowid":1} changed`},
+		query: "SELECT name FROM u ORDER BY 1", expected: "'ADA'; 'bob'", conflicts: []string{`u {"name":"ada"} changed`, `u {"name":"ADA"} changed`},
 	},
 	"merge_columns with values_only skips another row with the hidden rowid": {
 		setup:   "CREATE TABLE u(name TEXT PRIMARY KEY, plan); INSERT INTO u VALUES ('ada', 'pro'), ('bob', 'max')",
 		mistake: "UPDATE u SET plan = 'free'", later: []string{"DELETE FROM u WHERE name = 'bob'", "INSERT INTO u VALUES ('eve', 'free')"},
 		request: adminapi.RevertRequest{MergeColumns: true, ValuesOnly: true},
-		query:   "SELECT * FROM u ORDER BY 1", expected: "'ada' 'pro'; 'eve' 'free'", conflicts: []string{`u {"rowid":2} changed`},
+		query:   "SELECT * FROM u ORDER BY 1", expected: "'ada' 'pro'; 'eve' 'free'", conflicts: []string{`u {"name":"bob"} changed`},
 	},
 	"children do not return to another parent with the reused id": {
 		setup:   family + "; CREATE TABLE n(id INTEGER PRIMARY KEY, p REFERENCES p ON DELETE SET NULL); INSERT INTO n VALUES (1, 1), (2, 2)",
@@ -123,7 +123,7 @@ var revertCases = map[string]revertCase{
 	"children return to a replaced parent": {
 		setup:   users + "; CREATE TABLE c(name REFERENCES u ON DELETE CASCADE); INSERT INTO c VALUES ('ada')",
 		mistake: "REPLACE INTO u VALUES ('ada', 'x')", later: []string{"UPDATE u SET email = 'y' WHERE name = 'ada'"},
-		query: "SELECT * FROM c", expected: "'ada'", conflicts: []string{`u {"rowid":1} key_reused`, `u {"rowid":3} changed`},
+		query: "SELECT * FROM c", expected: "'ada'", conflicts: []string{`u {"name":"ada"} key_reused`, `u {"name":"ada"} changed`},
 	},
 	"children do not follow a unique key to another parent": {
 		setup:   family + "; CREATE TABLE d(code REFERENCES p(code) ON UPDATE CASCADE); INSERT INTO d VALUES ('a'), ('b')",
@@ -139,8 +139,8 @@ var revertCases = map[string]revertCase{
 		mistake: "UPDATE t SET rank = rank - 1", query: "SELECT count(*) FROM t WHERE rank = id", expected: "3000",
 	},
 	"conflict that spreads to every row": {
-		setup:   "CREATE TABLE t(id INTEGER PRIMARY KEY, rank UNIQUE);" + series + "INSERT INTO t SELECT n, n FROM s",
-		mistake: "UPDATE t SET rank = rank - 1", later: []string{"INSERT INTO t VALUES (0, 3000)"}, refusal: "each skipped row makes another one violate",
+		setup:   "CREATE TABLE t(id INTEGER PRIMARY KEY, rank UNIQUE);" + series + "INSERT INTO t SELECT n, n FROM s WHERE n <= 1010",
+		mistake: "UPDATE t SET rank = rank - 1", later: []string{"INSERT INTO t VALUES (0, 1010)"}, refusal: "each skipped row makes another one violate",
 	},
 	"conflict clause of a table deletes no later row": {
 		setup:   "CREATE TABLE t(id INTEGER PRIMARY KEY, a UNIQUE ON CONFLICT REPLACE); INSERT INTO t VALUES (1, 'a'), (2, 'b')",
@@ -236,8 +236,11 @@ var revertCases = map[string]revertCase{
 	},
 }
 
-func TestRevertCases(t *testing.T) {
-	for name, c := range revertCases {
+func TestRevertCases(t *testing.T) { runRevertCases(t, revertCases) }
+
+func runRevertCases(t *testing.T, cases map[string]revertCase) {
+	t.Parallel()
+	for name, c := range cases {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			d := openTenant(t, enginetest.Options{}, c.setup)
@@ -277,6 +280,7 @@ func TestRevertCases(t *testing.T) {
 }
 
 func TestWritersGoOnUntilThePastIsRead(t *testing.T) {
+	t.Parallel()
 	d := openTenant(t, enginetest.Options{}, customers, "UPDATE c SET plan = 'free'", "INSERT INTO c VALUES (4, 'x', 0)")
 	var laterTxid chain.Txid
 	d.onReadRecords = func() {
@@ -291,6 +295,7 @@ func TestWritersGoOnUntilThePastIsRead(t *testing.T) {
 }
 
 func TestRevertThatCannotCatchUpIsUnavailable(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		d := openTenant(t, enginetest.Options{}, customers, "UPDATE c SET plan = 'free'", "UPDATE c SET seen = 1 WHERE id = 1")
 		d.onReadRecords = func() {
@@ -307,6 +312,7 @@ func TestRevertThatCannotCatchUpIsUnavailable(t *testing.T) {
 }
 
 func TestMaxConflictCountLimitsSkippedRows(t *testing.T) {
+	t.Parallel()
 	d := openTenant(t, enginetest.Options{}, customers, "UPDATE c SET plan = 'free'", "UPDATE c SET seen = 1 WHERE id < 3")
 	request := adminapi.RevertRequest{OnConflict: adminapi.OnConflictSkip, MaxConflictCount: new(int64(1))}
 	_, err := d.revertRange(2, 2, request)
@@ -318,6 +324,7 @@ func TestMaxConflictCountLimitsSkippedRows(t *testing.T) {
 
 // TestLongHistoryOfSmallCommits has larger patches than the replay keeps, in commits to the reverted table and to another.
 func TestLongHistoryOfSmallCommits(t *testing.T) {
+	t.Parallel()
 	d := openTenant(t, enginetest.Options{PageSize: 65536}, "CREATE TABLE t(id INTEGER PRIMARY KEY, v, padding); CREATE TABLE other(id INTEGER PRIMARY KEY, v);"+
 		series+"INSERT INTO t SELECT n, 'good', zeroblob(15000) FROM s; INSERT INTO other SELECT id, 0 FROM t", "UPDATE t SET v = 'none' WHERE id % 5 = 0")
 	d.omitsImages = true
@@ -334,6 +341,7 @@ func TestLongHistoryOfSmallCommits(t *testing.T) {
 }
 
 func TestTextOfAUTF16DatabaseIsExact(t *testing.T) {
+	t.Parallel()
 	path := filepath.Join(t.TempDir(), "utf16.db")
 	file, err := sqlite3.Open(path)
 	require.NoError(t, err)
@@ -349,6 +357,7 @@ func TestTextOfAUTF16DatabaseIsExact(t *testing.T) {
 }
 
 func TestWideTable(t *testing.T) {
+	t.Parallel()
 	columns := make([]string, 900)
 	for index := range columns {
 		columns[index] = fmt.Sprintf("c%d DEFAULT %[1]d", index)
@@ -360,6 +369,7 @@ func TestWideTable(t *testing.T) {
 }
 
 func TestEarlierOrphansAreNoConflict(t *testing.T) {
+	t.Parallel()
 	d := openTenant(t, enginetest.Options{}, "CREATE TABLE p(id INTEGER PRIMARY KEY); CREATE TABLE c(p REFERENCES p, note)")
 	d.run("PRAGMA foreign_keys=OFF", "INSERT INTO c VALUES (7, 'good')")
 	txid := d.commit("UPDATE c SET note = 'bad'")
@@ -369,6 +379,7 @@ func TestEarlierOrphansAreNoConflict(t *testing.T) {
 }
 
 func TestRevertOfOneTableUpdatesItsSearchIndexes(t *testing.T) {
+	t.Parallel()
 	d := openTenant(t, enginetest.Options{}, notesSchema, "INSERT INTO notes(id, body, x) VALUES (1, 'a', 1), (2, 'b', 2)")
 	txid := d.commit("UPDATE notes SET body = 'z', x = x + 1 WHERE id = 1; DELETE FROM notes WHERE id = 2; INSERT INTO notes(id, body, x) VALUES (3, 'c', 3)")
 	report := d.revert(txid, adminapi.RevertRequest{Table: "notes"})
@@ -379,6 +390,7 @@ func TestRevertOfOneTableUpdatesItsSearchIndexes(t *testing.T) {
 }
 
 func TestListOfConflictsIsBounded(t *testing.T) {
+	t.Parallel()
 	d := openTenant(t, enginetest.Options{}, "CREATE TABLE t(k PRIMARY KEY, v) WITHOUT ROWID",
 		series+"INSERT INTO t SELECT printf('%01000d', n), 0 FROM s", "UPDATE t SET v = 1")
 	_, err := d.revertRange(2, 2, failOnConflict)

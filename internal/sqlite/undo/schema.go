@@ -89,6 +89,7 @@ type table struct {
 	key []keyColumn
 	// hasHiddenRowID is set if key is not among columns.
 	hasHiddenRowID bool
+	isWithoutRowID bool
 	// primaryKey is the declared key of a table with a hidden rowid, if it has one.
 	primaryKey          []keyColumn
 	hasGeneratedColumns bool
@@ -117,8 +118,8 @@ func (s *session) describeTable(name string) *table {
 		indexedKey = append(indexedKey, keyColumn{string(row[0].Bytes), string(row[1].Bytes)})
 	}, argument)
 	described.hasIndex = s.queryInteger("SELECT count(*) FROM builtin.pragma_index_list(?, 'main')", argument) > 0
-	switch isWithoutRowID := s.queryInteger("SELECT count(*) FROM builtin.pragma_index_info(?, 'main')", argument) > 0; {
-	case isWithoutRowID:
+	switch described.isWithoutRowID = s.queryInteger("SELECT count(*) FROM builtin.pragma_index_info(?, 'main')", argument) > 0; {
+	case described.isWithoutRowID:
 		described.key = indexedKey
 	case len(declaredKey) == 1 && indexedKey == nil:
 		described.key = declaredKey

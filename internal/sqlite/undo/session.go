@@ -26,7 +26,7 @@ import (
 type Options struct {
 	// Session is a new session on the live database. The caller confirms and closes it, also after an error.
 	Session *engine.Session
-	// Engine configures the connections that read past states.
+	// Engine configures the connections that read past states. Its PendingRewrites are those of the live database.
 	Engine engine.Options
 	// Memory, if not nil, provides the buffers of pages and rows, in the share of Engine.Owner.
 	Memory *resource.Pool
@@ -54,9 +54,9 @@ func newSession(ctx context.Context, engineSession *engine.Session, options Opti
 }
 
 // startLiveSession allows temporary files of a few times the size of the states from which they are filled.
-func startLiveSession(ctx context.Context, options Options, states ...chain.PageSource) *session {
+func startLiveSession(ctx context.Context, options Options, isDryRun bool, states ...chain.PageSource) *session {
 	const tempBytesPerStateByte = 4
-	var maintenance engine.Maintenance
+	maintenance := engine.Maintenance{IsTrial: isDryRun}
 	for _, state := range states {
 		maintenance.TempBytes += tempBytesPerStateByte * int64(state.Position().PageCount) * int64(state.PageSize())
 	}
@@ -140,7 +140,7 @@ func (s *session) getTxid() chain.Txid {
 	return chain.Txid(s.queryInteger("SELECT bilberry_txid()"))
 }
 
-// beginWrite takes the write lock, and returns the txid that the transaction follows.
+// beginWrite takes the write lock, except in a dry run, and returns the txid that the transaction follows.
 func (s *session) beginWrite() chain.Txid {
 	s.run(s.ctx, "BEGIN IMMEDIATE", nil, nil)
 	return s.getTxid()

@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/format/commitlog"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 	"bilberry.dev/bilberry/internal/sqlite/rowdiff"
 )
@@ -28,9 +30,12 @@ const maxRevertedColumns = 999
 //
 //	operation    what the reverted commits did: insert, update or delete
 //	mask         the columns that they changed
-//	k0, k1, ...  the key; a deletion and an insertion may share a hidden rowid
-//	p0, p1, ...  the declared primary key of an inserted or deleted row whose key is a hidden rowid
-//	later_txid   the first later commit that wrote the row
+//	k0, k1, ...  the key; a deletion may share a hidden rowid with another row
+//	p0, p1, ...  the declared primary key of a row whose key is a hidden rowid
+//	key_hash     the commitlog.HashKey of a row of a WITHOUT ROWID table
+//	partner      leads from the id of a deletion to that of the insertion with its hidden rowid, and back
+//	later_txid   the first later commit that changed the row
+//	rewrite_txid the first later commit that lists the row as rewritten, or 0 if none does yet
 //	reason       the adminapi.ConflictReason, or NULL for a row that is reverted
 //	is_moved     set for an update that is applied as a deletion and an insertion
 //	new_rowid    replaces k0 if another row has taken that hidden rowid
@@ -47,14 +52,21 @@ type stage struct {
 	keys, images string
 	rowCount     int64
 	// updatedMask is the union of the masks of the updates.
-	updatedMask int64
-	pending     pendingCounts
+	updatedMask                 int64
+	hasDeletions, hasInsertions bool
+	pending                     pendingCounts
+	// unverifiedTxid, if not nil, is the first later commit that may have rewritten any row, or 0 if none has followed yet.
+	unverifiedTxid *chain.Txid
+	// laterCounts has the rows that the later commit at hand has changed.
+	laterCounts commitlog.RowCounts
 
 	keyRows, imageRows batch
 	// laterKeys and laterPrimaryKeys take a txid, a mask and a key that a later commit has written.
 	laterKeys, laterPrimaryKeys batch
-	layout                      laterLayout
-	row                         []engine.Value
+	// rewrittenKeys takes a txid and the bounds of a commitlog.KeyRange.
+	rewrittenKeys batch
+	layout        laterLayout
+	row           []engine.Value
 }
 
 func listNumberedNames(prefix string, count int) []string {
@@ -82,10 +94,10 @@ func (s *session) newStage(described *table, number int) *stage {
 		})
 	}
 	s.execute("CREATE TABLE " + t.keys + "(id INTEGER PRIMARY KEY, operation, mask" + define("k", t.key) + define("p", t.primaryKey) +
-		", later_txid, reason, is_moved, new_rowid)")
+		", key_hash, partner, later_txid, rewrite_txid, reason, is_moved, new_rowid)")
 	images := slices.Concat(listNumberedNames("b", len(t.columns)), listNumberedNames("a", len(t.columns)))
 	s.execute("CREATE TABLE " + t.images + "(id INTEGER PRIMARY KEY, " + joinNames("", images) + ")")
-	keyNames := slices.Concat([]string{"operation", "mask"}, listNumberedNames("k", len(t.key)), listNumberedNames("p", len(t.primaryKey)))
+	keyNames := slices.Concat([]string{"operation", "mask", "key_hash", "partner"}, listNumberedNames("k", len(t.key)), listNumberedNames("p", len(t.primaryKey)))
 	t.keyRows = batch{session: s, prefix: "INSERT INTO " + t.keys + "(" + joinNames("", keyNames) + ") VALUES "}
 	t.imageRows = batch{session: s, prefix: "INSERT INTO " + t.images + "(" + joinNames("", images) + ") VALUES "}
 
@@ -97,7 +109,27 @@ func (s *session) newStage(described *table, number int) *stage {
 	}
 	t.laterKeys = newMarker("k", t.key, "NOT "+t.buildHasPrimaryKey())
 	t.laterPrimaryKeys = newMarker("p", t.primaryKey, "k.operation = 'delete'")
+	listedKey := "k0"
+	if t.isWithoutRowID {
+		listedKey = "key_hash"
+	}
+	t.rewrittenKeys = batch{session: s, prefix: "UPDATE " + t.keys + " AS marked SET rewrite_txid = later.txid FROM " +
+		"(SELECT k.id, min(v.column1) AS txid FROM (VALUES ", suffix: ") v CROSS JOIN " + t.keys + " k ON k." + listedKey +
+		" BETWEEN v.column2 AND v.column3 WHERE coalesce(k.rewrite_txid, 0) = 0 GROUP BY k.id) later WHERE marked.id = later.id"}
 	return t
+}
+
+func findStage(stages []*stage, name string) *stage {
+	if index := slices.IndexFunc(stages, func(t *stage) bool { return isSameName(t.name, name) }); index >= 0 {
+		return stages[index]
+	}
+	return nil
+}
+
+func (t *stage) flushMarks() {
+	t.laterKeys.flush()
+	t.laterPrimaryKeys.flush()
+	t.rewrittenKeys.flush()
 }
 
 // buildHasPrimaryKey returns the condition for a deleted row k that its primary key identifies, whatever its hidden rowid.
@@ -125,16 +157,21 @@ func (t *stage) buildIsReplaced(alias string) string {
 
 // addChange stages a row, whose images have a value for each of t.columns. One is nil if the row is absent.
 func (t *stage) addChange(key, before, after []engine.Value) {
-	operation, mask, image := rowdiff.Update, int64(0), after
+	if before != nil && after != nil && t.isPrimaryKeyChanged(before, after) {
+		t.addRow(key, before, nil, newInteger(1))
+		t.addRow(key, nil, after, newInteger(-1))
+	} else {
+		t.addRow(key, before, after, engine.Value{})
+	}
+}
+
+func (t *stage) addRow(key, before, after []engine.Value, partner engine.Value) {
+	operation, mask, image := rowdiff.Update, int64(0), before
 	switch {
 	case before == nil:
-		operation, mask = rowdiff.Insert, allColumns
+		operation, mask, image, t.hasInsertions = rowdiff.Insert, allColumns, after, true
 	case after == nil:
-		operation, mask, image = rowdiff.Delete, allColumns, before
-	case t.isPrimaryKeyChanged(before, after):
-		t.addChange(key, before, nil)
-		t.addChange(key, nil, after)
-		return
+		operation, mask, t.hasDeletions = rowdiff.Delete, allColumns, true
 	default:
 		for index := range before {
 			if !rowdiff.AreValuesEqual(before[index], after[index]) {
@@ -144,13 +181,19 @@ func (t *stage) addChange(key, before, after []engine.Value) {
 		if mask == 0 {
 			return
 		}
-		t.updatedMask, image = t.updatedMask|mask, nil
+		t.updatedMask |= mask
 	}
-	t.row = append(append(t.row[:0], newText(string(operation)), newInteger(mask)), key...)
-	for _, column := range t.primaryKey {
-		if t.row = append(t.row, engine.Value{}); image != nil {
-			t.row[len(t.row)-1] = image[t.findColumn(column.name)]
+	var keyHash engine.Value
+	if t.isWithoutRowID && after != nil {
+		positions := make([]int, len(t.key))
+		for index, column := range t.key {
+			positions[index] = t.findColumn(column.name)
 		}
+		keyHash = newInteger(hashValues(after, positions))
+	}
+	t.row = append(append(t.row[:0], newText(string(operation)), newInteger(mask), keyHash, partner), key...)
+	for _, column := range t.primaryKey {
+		t.row = append(t.row, image[t.findColumn(column.name)])
 	}
 	t.keyRows.addRow(t.row)
 	t.row = slices.Grow(t.row[:0], 2*len(t.columns))[:2*len(t.columns)]
@@ -183,6 +226,9 @@ func (s *session) finishStage(t *stage) {
 			s.execute("CREATE INDEX temp." + t.getTemporaryName(prefix) + " ON " + t.getTemporaryName("keys") +
 				"(" + joinNames("", listNumberedNames(prefix, len(key))) + ")")
 		}
+	}
+	if t.isWithoutRowID {
+		s.execute("CREATE INDEX temp." + t.getTemporaryName("hashes") + " ON " + t.getTemporaryName("keys") + "(key_hash)")
 	}
 }
 

@@ -12,6 +12,7 @@ import { createRowFields } from "./values.js";
 const conflictReasons = {
   changed: "Written again", deleted: "Deleted since", key_reused: "Another row has its key",
   constraint: "The former row violates a constraint", foreign_key: "It would break a foreign key",
+  rewritten: "Written again with the same values", unverified: "It may have been written again with the same values",
 };
 
 /** @param {RevertResult} report */

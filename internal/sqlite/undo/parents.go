@@ -1,0 +1,305 @@
+package undo
+
+import (
+	"fmt"
+	"slices"
+
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/format/commitlog"
+	"bilberry.dev/bilberry/internal/sqlite/engine"
+	"bilberry.dev/bilberry/internal/sqlite/rowdiff"
+)
+
+// maxHeldKeyEvents bounds the deletions and insertions of one commit that wait for their counterpart.
+const maxHeldKeyEvents = 4096
+
+// followedKey follows the columns on one side of a foreign key through commits, since the row that has a key now may
+// not be the parent that had it.
+//
+// Its temporary table has each key k0, k1, ... that a row has given up or taken:
+//
+//	former_hash  the values of the row that had it first, when it gave it up
+//	latest_hash  the values of the last row that took it, when it did
+//	txid         the last such commit
+//
+// If the two are equal, the parent has returned as it was.
+type followedKey struct {
+	side keySide
+	// table and columns are the names after the commits so far.
+	table   string
+	columns []string
+	// isLost is set once the key cannot be followed.
+	isLost bool
+
+	keys   string
+	events batch
+	// before and after locate the columns on both sides of the current commit.
+	before, after keyLayout
+	// held has events of the current commit by the hash of their key.
+	held map[int64]keyEvent
+}
+
+// keySide is one of the two tables of a foreign key.
+type keySide int
+
+const (
+	parentSide keySide = iota
+	childSide
+)
+
+func (s keySide) selectColumns(key engine.ForeignKey) (table string, columns []string) {
+	if s == childSide {
+		return key.Child, key.ChildColumns
+	}
+	return key.Parent, key.ParentColumns
+}
+
+// keyLayout has the positions of the key, and of all columns that the table has had throughout.
+type keyLayout struct{ key, row []int }
+
+type keyEvent struct {
+	// values has the key, former_hash, latest_hash and txid.
+	values     []engine.Value
+	isDeletion bool
+}
+
+// changesReference reports whether the revert of t can make a row refer to a parent through columns.
+func (t *stage) changesReference(columns []string) bool {
+	return t.index == nil && (t.hasDeletions || t.updatedMask&t.findMask(columns) != 0)
+}
+
+// mayReassignKey reports whether the reverted commits may have passed the key in columns from one row of t to another.
+// A row that took the id of a deleted one is staged as its update.
+func (t *stage) mayReassignKey(columns []string) bool {
+	return t.hasDeletions && t.hasInsertions || t.updatedMask&t.findMask(columns) != 0 ||
+		t.updatedMask != 0 && len(columns) == len(t.key) && slices.ContainsFunc(columns, func(name string) bool { return isSameName(name, t.key[0].name) })
+}
+
+// followParents selects the keys to follow, and compares the reverted commits for those that need it.
+// It takes the foreign keys of those commits, and any that have been added since.
+func (h *historyScan) followParents() {
+	keys := slices.Concat(h.after.listAllForeignKeys(), h.listAllForeignKeys())
+	keys = slices.DeleteFunc(keys, func(key engine.ForeignKey) bool { return key.ParentColumns == nil })
+	h.collectPastErrors()
+	var rangeKeys []*followedKey
+	for _, key := range keys {
+		child, parent := findStage(h.stages, key.Child), findStage(h.stages, key.Parent)
+		isReassigned, isReferenced := parent != nil && parent.mayReassignKey(key.ParentColumns), child != nil && child.changesReference(key.ChildColumns)
+		if !isReassigned && !isReferenced {
+			continue
+		}
+		if added := h.addFollowedKey(parentSide, key); added != nil && (isReassigned || parent == nil && h.request.Table != "") {
+			rangeKeys = append(rangeKeys, added)
+		}
+	}
+	h.compareRange(rangeKeys)
+
+	// A parent that takes its key back must not take the rows that have come to refer to the other holder.
+	rangeKeys = nil
+	for _, key := range keys {
+		p := findFollowedKey(h.keys, parentSide, key)
+		parent := findStage(h.stages, key.Parent)
+		if parent == nil || !parent.mayReassignKey(key.ParentColumns) || p != nil && h.queryInteger("SELECT EXISTS ("+p.selectReassigned()+")") == 0 {
+			continue
+		}
+		h.reassignedParents = append(h.reassignedParents, parent)
+		if p != nil && len(parent.key) == 1 && slices.EqualFunc(key.ParentColumns, []string{parent.key[0].name}, isSameName) {
+			// The summary of the revert then shows a later revert that the row is another one.
+			h.execute("UPDATE " + parent.keys + " SET is_moved = 1 WHERE operation = 'update' AND k0 IN (" + p.selectReassigned() + ")")
+		}
+		if added := h.addFollowedKey(childSide, key); added != nil {
+			rangeKeys = append(rangeKeys, added)
+		}
+	}
+	h.compareRange(rangeKeys)
+}
+
+func findFollowedKey(keys []*followedKey, side keySide, key engine.ForeignKey) *followedKey {
+	table, columns := side.selectColumns(key)
+	for _, p := range keys {
+		if !p.isLost && p.side == side && isSameName(p.table, table) && slices.EqualFunc(p.columns, columns, isSameName) {
+			return p
+		}
+	}
+	return nil
+}
+
+// addFollowedKey returns nil if the key is followed already.
+func (r *revert) addFollowedKey(side keySide, key engine.ForeignKey) *followedKey {
+	if findFollowedKey(r.keys, side, key) != nil {
+		return nil
+	}
+	table, columns := side.selectColumns(key)
+	p := &followedKey{
+		side: side, table: table, columns: slices.Clone(columns), keys: "temp." + quote(fmt.Sprint("bilberry followed ", len(r.keys))), held: map[int64]keyEvent{},
+	}
+	r.keys = append(r.keys, p)
+	names := joinNames("", listNumberedNames("k", len(p.columns)))
+	r.execute("CREATE TABLE " + p.keys + "(" + names + ", former_hash, latest_hash, txid, PRIMARY KEY (" + names + ")) WITHOUT ROWID")
+	const hasReturned = "txid < excluded.txid AND former_hash = latest_hash"
+	p.events = batch{session: r.session, prefix: "INSERT INTO " + p.keys + " VALUES ", suffix: " ON CONFLICT DO UPDATE SET txid = excluded.txid," +
+		" former_hash = iif(" + hasReturned + ", excluded.former_hash, coalesce(former_hash, excluded.former_hash))," +
+		" latest_hash = iif(" + hasReturned + ", excluded.latest_hash, coalesce(excluded.latest_hash, latest_hash))"}
+	return p
+}
+
+// followSchema returns the table of p in a commit, or nil if p is lost. It follows renamed tables and columns.
+func (p *followedKey) followSchema(pairs []*rowdiff.TablePair) *rowdiff.TablePair {
+	index := slices.IndexFunc(pairs, func(pair *rowdiff.TablePair) bool {
+		return pair.Before != nil && pair.After != nil && isSameName(pair.Before.Name, p.table)
+	})
+	if p.isLost = p.isLost || index < 0; p.isLost {
+		return nil
+	}
+	pair := pairs[index]
+	if p.before.key == nil {
+		for _, name := range p.columns {
+			p.before.key = append(p.before.key, slices.IndexFunc(pair.Before.Columns, func(column rowdiff.Column) bool { return isSameName(column.Name, name) }))
+		}
+		for position := range pair.Before.Columns {
+			p.before.row = append(p.before.row, position)
+		}
+	}
+	isDropped := func(position int) bool { return position < 0 || !slices.Contains(pair.BeforeColumns, position) }
+	if p.isLost = slices.ContainsFunc(p.before.key, isDropped); p.isLost {
+		return nil
+	}
+	p.table, p.before.row, p.after = pair.After.Name, slices.DeleteFunc(p.before.row, isDropped), keyLayout{}
+	for index, position := range p.before.key {
+		p.after.key = append(p.after.key, slices.Index(pair.BeforeColumns, position))
+		p.columns[index] = pair.After.Columns[p.after.key[index]].Name
+	}
+	for _, position := range p.before.row {
+		p.after.row = append(p.after.row, slices.Index(pair.BeforeColumns, position))
+	}
+	return pair
+}
+
+// addChange records what one change of the commit txid did to the key. rewrites is nil if the commit lists none.
+func (p *followedKey) addChange(change rowdiff.Change, txid chain.Txid, rewrites *commitlog.Rewrites) {
+	table := change.Table.After
+	if slices.ContainsFunc(p.after.key, func(position int) bool { return table.Columns[position].IsVirtual }) {
+		p.isLost = true // A diff does not compute it.
+		return
+	}
+	// SQLite reuses a rowid by itself. An application that deletes and inserts another key in one commit means one row.
+	isRowID := table.HasRowID && len(p.after.key) == 1 && table.Key[0].Column == p.after.key[0]
+	if change.Operation == rowdiff.Update && hashValues(change.Before, p.before.key) == hashValues(change.After, p.after.key) &&
+		(!isRowID || !mayBeReplaced(change.Key[0].Integer, rewrites)) {
+		return
+	}
+	for side, layout := range [2]keyLayout{p.before, p.after} {
+		row := [2][]engine.Value{change.Before, change.After}[side]
+		if row == nil || slices.ContainsFunc(layout.key, func(position int) bool { return row[position].Type == engine.Null }) {
+			continue
+		}
+		event := keyEvent{isDeletion: side == 0}
+		for _, position := range layout.key {
+			event.values = append(event.values, row[position])
+		}
+		var hashes [2]engine.Value
+		hashes[side] = newInteger(hashValues(row, layout.row))
+		event.values = append(event.values, hashes[0], hashes[1], newInteger(int64(txid)))
+		if isRowID || p.side == childSide || change.Operation == rowdiff.Update {
+			p.events.addRow(event.values)
+		} else {
+			p.holdEvent(hashValues(row, layout.key), event)
+		}
+	}
+}
+
+func mayBeReplaced(rowID int64, rewrites *commitlog.Rewrites) bool {
+	return rewrites == nil || rewrites.IsIncomplete || slices.ContainsFunc(rewrites.Ranges, func(keys commitlog.KeyRange) bool {
+		return keys.IsReplaced && keys.First <= rowID && rowID <= keys.Last
+	})
+}
+
+// holdEvent drops a deletion and an insertion of one key.
+func (p *followedKey) holdEvent(keyHash int64, event keyEvent) {
+	switch held, isHeld := p.held[keyHash]; {
+	case isHeld && held.isDeletion != event.isDeletion:
+		delete(p.held, keyHash)
+	case isHeld || len(p.held) >= maxHeldKeyEvents:
+		p.events.addRow(event.values)
+	default:
+		p.held[keyHash] = event
+	}
+}
+
+// finishCommit follows the last addChange of a commit.
+func (p *followedKey) finishCommit() {
+	for _, event := range p.held {
+		p.events.addRow(event.values)
+	}
+	clear(p.held)
+	p.before = p.after
+}
+
+func (p *followedKey) selectKeys() string {
+	return "SELECT " + joinNames("", listNumberedNames("k", len(p.columns))) + " FROM " + p.keys
+}
+
+// selectVacated selects the keys whose first row has given them up, and has not returned as it was.
+func (p *followedKey) selectVacated() string {
+	return p.selectKeys() + " WHERE former_hash NOTNULL AND former_hash IS NOT latest_hash"
+}
+
+// selectReassigned selects those of them that another row has taken.
+func (p *followedKey) selectReassigned() string {
+	return p.selectKeys() + " WHERE former_hash != latest_hash"
+}
+
+// buildIsRestored returns the condition that the revert has inserted the live row alias, or has updated it in mask.
+func (t *stage) buildIsRestored(alias string, mask int64) string {
+	liveKey := joinEach(t.key, ", ", func(_ int, column keyColumn) string {
+		return "+" + alias + "." + quote(column.name) + " COLLATE " + column.collation
+	})
+	stagedKey := joinNames("", listNumberedNames("k", len(t.key)))
+	if t.primaryKey != nil {
+		stagedKey = "coalesce(new_rowid, k0)"
+	}
+	return fmt.Sprint("(", liveKey, ") IN (SELECT ", stagedKey, " FROM ", t.keys, " WHERE reason ISNULL AND operation != 'insert' AND mask & ", mask, ")")
+}
+
+// buildHasReplacedParent returns the condition that the child row c refers to a row that has taken the key of its parent.
+func (r *revert) buildHasReplacedParent(c *foreignKeyCheck) string {
+	isAdded := func(name string) bool { return c.child.findColumn(name) < 0 && c.child.live.findColumn(name) >= 0 }
+	if r.request.ValuesOnly || c.ParentColumns == nil || slices.ContainsFunc(c.ChildColumns, isAdded) {
+		return "0"
+	}
+	condition := c.buildParentMatch("+")
+	if p := findFollowedKey(r.keys, parentSide, c.ForeignKey); p != nil {
+		condition += " AND (" + joinNames("+p.", c.ParentColumns) + ") IN (" + p.selectVacated() + ")"
+	}
+	if c.parent != nil && r.request.MergeColumns { // The update of another column may then be that of a later holder.
+		condition += " AND NOT " + c.parent.buildIsRestored("p", c.parent.findMask(c.ParentColumns))
+	} else if c.parent != nil {
+		condition += " AND NOT " + c.parent.buildIsRestored("p", allColumns)
+	}
+	return "EXISTS (SELECT 1 FROM main." + quote(c.Parent) + " p WHERE " + condition + ")"
+}
+
+// findAdoptingParents follows the writes of an attempt. It returns the parents that have taken back a key from
+// another row, to which a row has come to refer since.
+func (r *revert) findAdoptingParents(c *foreignKeyCheck) []rowFailure {
+	if !slices.Contains(r.reassignedParents, c.parent) {
+		return nil
+	}
+	children, parentKey := "main."+quote(c.Child)+" c", joinNames("+p.", c.ParentColumns)
+	if references := findFollowedKey(r.keys, childSide, c.ForeignKey); references != nil {
+		children = references.keys + " r CROSS JOIN " + children + " ON " + joinEach(c.ChildColumns, " AND ", func(index int, name string) string {
+			return fmt.Sprintf("c.%s = r.k%d", quote(name), index)
+		})
+	}
+	adopted := "SELECT " + parentKey + " FROM " + children + " CROSS JOIN " + c.parent.getLiveName() + " p ON " + c.buildParentMatch("+")
+	if c.child != nil {
+		adopted += " WHERE NOT " + c.child.buildIsRestored("c", c.child.findMask(c.ChildColumns))
+	}
+	query := "SELECT k.id FROM " + c.parent.keys + " k CROSS JOIN " + c.parent.getLiveName() + " p ON " + c.parent.buildLiveMatch("p") +
+		" WHERE k.reason ISNULL AND k.operation != 'insert' AND (" + parentKey + ") IN (" + adopted + ")"
+	if p := findFollowedKey(r.keys, parentSide, c.ForeignKey); p != nil {
+		query += " AND (" + parentKey + ") IN (" + p.selectVacated() + ")"
+	}
+	return r.findFailure(c.parent, setReason(adminapi.ConflictForeignKey), query)
+}
