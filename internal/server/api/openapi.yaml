@@ -999,8 +999,8 @@ components:
       properties:
         table: *string
         operation: {type: string, enum: [insert, update, delete], description: What the reverted commits did to the row.}
-        key: {type: object, description: As in a diff.}
-        reason: {type: string, enum: [changed, deleted, key_reused, constraint, foreign_key]}
+        key: {type: object, description: "As in a diff, but a declared primary key replaces a hidden rowid."}
+        reason: {type: string, enum: [changed, rewritten, unverified, deleted, key_reused, constraint, foreign_key]}
         txid: {type: integer, description: The first later commit that wrote the row.}
     RevertCounts:
       type: object
