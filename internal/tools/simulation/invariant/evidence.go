@@ -23,6 +23,8 @@ type evidence struct {
 	referenceOwners map[string]chain.TenantID
 	// listedSnapshots has the key prefix of each committed snapshot with a chunk list.
 	listedSnapshots map[string]listedSnapshot
+	// archivedGenerations holds each tenant's generations as they were before they moved to an archive.
+	archivedGenerations map[chain.TenantID][]manifest.Generation
 	// segments holds each tenant's in the order of their commits.
 	segments     map[chain.TenantID][]segment.Ref
 	processReads map[processRead]bool
@@ -44,7 +46,7 @@ type listedSnapshot struct {
 
 func newEvidence() evidence {
 	return evidence{
-		listedSnapshots: map[string]listedSnapshot{},
+		listedSnapshots: map[string]listedSnapshot{}, archivedGenerations: map[chain.TenantID][]manifest.Generation{},
 		referenceOwners: map[string]chain.TenantID{}, segments: map[chain.TenantID][]segment.Ref{},
 		processReads: map[processRead]bool{}, committedReads: map[nodeRead]bool{},
 	}
@@ -64,6 +66,23 @@ func (m *Monitor) RecordRead(process Process, key string) {
 	if _, isCommitted := m.referenceOwners[key]; isCommitted {
 		m.committedReads[nodeRead{process.Node, key}] = true
 	}
+}
+
+// recordArchival records the generations of previous that next has only in its archives.
+func (e *evidence) recordArchival(previous, next *manifest.Manifest) {
+	archived := slices.Clone(e.archivedGenerations[next.Tenant])
+	if previous != nil {
+		archived = append(archived, previous.Generations...)
+	}
+	e.archivedGenerations[next.Tenant] = slices.DeleteFunc(archived, func(generation manifest.Generation) bool {
+		isSame := func(other manifest.Generation) bool { return other.ID == generation.ID }
+		return len(next.Archives) == 0 || generation.Base.Txid < next.OldestBase().Txid || slices.ContainsFunc(next.Generations, isSame)
+	})
+}
+
+// listGenerations returns the generations of current, after those of its archives.
+func (e *evidence) listGenerations(current *manifest.Manifest) []manifest.Generation {
+	return slices.Concat(e.archivedGenerations[current.Tenant], current.Generations)
 }
 
 func (e *evidence) recordReferences(current *manifest.Manifest) {

@@ -71,7 +71,7 @@ func (m *Monitor) recordRetirement(node, directory, retiredDirectory string) {
 		return
 	}
 	// The proof of a fork may read only its source, and that of a sparse copy only its changed pages.
-	if _, isFork := current.FindOrigin(); !isFork && needsObjectRead(current, math.MaxUint64) &&
+	if _, isFork := current.FindOrigin(); !isFork && m.needsObjectRead(current, math.MaxUint64) &&
 		!m.pathExists(node, path.Join(directory, sparseFileName)) {
 		m.unprovedCopies[location{node, retiredDirectory}] = current.Tenant
 	}
@@ -96,15 +96,15 @@ func (m *Monitor) checkDatabaseIsProved(node, directory string) {
 	}
 	current := m.manifests[tenant]
 	position, isIntact := m.readPosition(node, directory)
-	if isIntact && !current.IsTombstone() && needsObjectRead(current, position.Txid) &&
+	if isIntact && !current.IsTombstone() && m.needsObjectRead(current, position.Txid) &&
 		position.Txid >= max(current.OldestBase().Txid, current.Horizon.Txid) {
 		m.report("unread_replacement", "%s removes txid %d in %s, but has read no backup", node, position.Txid, directory)
 	}
 }
 
 // needsObjectRead reports whether a restore of txid reads a snapshot's object, or a segment after an inline snapshot.
-func needsObjectRead(current *manifest.Manifest, txid chain.Txid) bool {
-	for _, generation := range slices.Backward(current.Generations) {
+func (m *Monitor) needsObjectRead(current *manifest.Manifest, txid chain.Txid) bool {
+	for _, generation := range slices.Backward(m.listGenerations(current)) {
 		if generation.Base.Txid <= txid && current.HasUsableSnapshot(generation) {
 			return generation.Snapshot.Inline == nil || txid > generation.Base.Txid && len(generation.Segments) > 0
 		}
@@ -116,7 +116,7 @@ func needsObjectRead(current *manifest.Manifest, txid chain.Txid) bool {
 func (m *Monitor) isStartOfBackup(tenant chain.TenantID, key string) bool {
 	isInline := func(g manifest.Generation) bool { return g.Snapshot != nil && g.Snapshot.Inline != nil }
 	return strings.HasPrefix(key, snapshot.KeyPrefix(tenant)) ||
-		m.referenceOwners[key] == tenant && slices.ContainsFunc(m.manifests[tenant].Generations, isInline)
+		m.referenceOwners[key] == tenant && slices.ContainsFunc(m.listGenerations(m.manifests[tenant]), isInline)
 }
 
 func (m *Monitor) readPosition(node, directory string) (_ chain.Position, isIntact bool) {

@@ -80,6 +80,7 @@ func (m *Monitor) BeforeManifestWrite(node string, next *manifest.Manifest) {
 		m.checkNewGarbage(node, previous, next)
 		m.checkClosedTime(node, previous, next)
 	}
+	m.recordArchival(m.manifests[next.Tenant], next)
 	m.manifests[next.Tenant] = next
 	m.recordReferences(next)
 }
