@@ -1,8 +1,10 @@
 package mirror_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 	"strconv"
@@ -15,9 +17,9 @@ import (
 	"bilberry.dev/bilberry/internal/backup/mirror"
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/failure"
-	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/layout"
+	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/tools/devcluster"
 )
 
@@ -163,7 +165,28 @@ func TestNoTimestampResolvesWronglyAfterAMirrorOutageThatOutlastsTheGracePeriod(
 	}
 }
 
-func TestFirstCopyOmitsOldHistoryWhoseDamageTheSourceHasNotNoticed(t *testing.T) {
+// failingKeyStore fails the reads of some objects.
+type failingKeyStore struct {
+	objectstore.Store
+	keys []string
+	err  error
+}
+
+func (s failingKeyStore) Get(ctx context.Context, key string) (objectstore.Object, error) {
+	if slices.Contains(s.keys, key) {
+		return objectstore.Object{}, s.err
+	}
+	return s.Store.Get(ctx, key)
+}
+
+func TestFirstCopyOmitsDamageThatTheSourceHasNotNoticedIfItsLatestPointRestores(t *testing.T) {
+	t.Run("missing old snapshot", func(t *testing.T) { checkFirstCopyOmitsSnapshot(t, 0, objectstore.ErrNotFound) })
+	t.Run("unreadable latest snapshot", func(t *testing.T) {
+		checkFirstCopyOmitsSnapshot(t, 1, objectstore.NewUnreadableError("chunk", io.ErrUnexpectedEOF))
+	})
+}
+
+func checkFirstCopyOmitsSnapshot(t *testing.T, generationIndex int, readErr error) {
 	f := startFixture(t, devcluster.Options{NodeCount: 1})
 	id := f.importTenant("shop")
 	f.insertRows("shop", 1)
@@ -171,20 +194,27 @@ func TestFirstCopyOmitsOldHistoryWhoseDamageTheSourceHasNotNoticed(t *testing.T)
 	last := f.publishRows("shop", 1)
 	f.compactTenants("shop")
 	generations := f.readSourceManifest(id).Generations
-	mirrorWithout := func(generation manifest.Generation) mirror.Report {
-		isHidden := func(key string) bool { return key == generation.Snapshot.Chunks[0].Key }
-		report, err := runPass(t.Context(), hiddenKeyStore{f.openSource(), isHidden}, f.openTarget())
+	snapshotKeys := []string{generations[0].Snapshot.Chunks[0].Key, generations[1].Snapshot.Chunks[0].Key}
+	lastSegmentKey := generations[1].Segments[0].Objects[0].Key
+	mirrorWithout := func(keys ...string) mirror.Report {
+		for _, key := range keys {
+			require.NoError(t, f.openTarget().Delete(t.Context(), key))
+		}
+		report, err := runPass(t.Context(), failingKeyStore{f.openSource(), keys, readErr}, f.openTarget())
 		require.NoError(t, err)
 		return report
 	}
-	require.Equal(t, 1, mirrorWithout(generations[1]).CountTenants(mirror.StateFailed))
-	require.NoError(t, f.openTarget().Delete(t.Context(), generations[0].Snapshot.Chunks[0].Key))
-	require.Empty(t, mirrorWithout(generations[0]).Tenants)
+	require.Equal(t, 1, mirrorWithout(snapshotKeys...).CountTenants(mirror.StateFailed))
+	require.Equal(t, 1, mirrorWithout(lastSegmentKey).CountTenants(mirror.StateFailed))
+	require.Empty(t, mirrorWithout(snapshotKeys[generationIndex]).Tenants)
 	f.requireRestore(last, "shop")
 	stored, err := catalog.ReadManifest(t.Context(), f.openTarget(), id)
 	require.NoError(t, err)
 	require.Equal(t, 1, stored.Manifest.Mirror.Scrub.DamagedObjectCount)
 
 	f.startProcess(f.newMirrorCommand("--scrub-interval", "24s"))
-	f.waitUntil(func() error { return f.tryRestoreFromAnyBranch(id, f.histories[id][0]) })
+	f.waitUntil(func() error {
+		_, err := f.openTarget().Get(t.Context(), snapshotKeys[generationIndex])
+		return errors.Join(err, f.tryRestoreFromAnyBranch(id, f.histories[id][0]))
+	})
 }

@@ -6,7 +6,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -50,15 +50,33 @@ func isKnownDamage(m *manifest.Manifest, object verify.Object) bool {
 		object.Kind == manifest.KindSnapshot && slices.ContainsFunc(m.Held, isSuperseded)
 }
 
-// isOnlyHistory reports whether the latest point of m restores without object.
-func isOnlyHistory(m *manifest.Manifest, object verify.Object) bool {
+// omission is an object that the source cannot provide, although its manifest has no mark for it.
+type omission struct {
+	verify.Object
+	err error
+}
+
+// checkRestoresWithout returns the error of one of omissions unless the latest point of m restores without them all.
+func checkRestoresWithout(m *manifest.Manifest, omissions []omission) error {
+	m = m.Clone()
+	for index, generation := range m.Generations {
+		if slices.ContainsFunc(omissions, func(o omission) bool { return o.Kind == manifest.KindSnapshot && o.Generation == generation.ID }) {
+			m.Generations[index].Superseded = true
+		}
+	}
 	path := m.Generations[m.FindLatestSnapshotIndex():]
-	return len(path) > 0 && m.HasUsableSnapshot(path[0]) &&
-		!slices.ContainsFunc(path, func(generation manifest.Generation) bool { return generation.ID == object.Generation })
+	for _, o := range omissions {
+		isOnPath := slices.ContainsFunc(path, func(generation manifest.Generation) bool { return generation.ID == o.Generation })
+		if !m.HasLatestSnapshot() || isOnPath && o.Kind != manifest.KindSnapshot {
+			return o.err
+		}
+	}
+	return nil
 }
 
 // copyObjects returns once the target has every object of next, except those that the source has marked and lost.
-// A first copy also leaves damaged old history to the scrub, since the source may need a week to notice that.
+// A first copy also leaves to the scrub the damaged or unreadable objects that its latest point does not need,
+// since the source may need a week to notice them.
 func (s *tenantSync) copyObjects(ctx context.Context, next *manifest.Manifest) error {
 	needed, present := objectSet{}, objectSet{}
 	if s.stored.hasState() {
@@ -69,7 +87,8 @@ func (s *tenantSync) copyObjects(ctx context.Context, next *manifest.Manifest) e
 	if err := needed.addObjects(ctx, unionStore{s.source, s.target}, next, s.listStoredArchives()); err != nil {
 		return err
 	}
-	var omittedCount atomic.Int64
+	var mutex sync.Mutex
+	var omissions []omission
 	mayOmit := !s.stored.hasState() && s.isRepeated
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(objectConcurrency)
@@ -82,9 +101,10 @@ func (s *tenantSync) copyObjects(ctx context.Context, next *manifest.Manifest) e
 			switch isKnown := isKnownDamage(next, object); {
 			case isKnown && failure.IsDamage(err):
 				return nil
-			case mayOmit && failure.IsDamage(err) && isOnlyHistory(next, object):
-				slog.Error("the source has a damaged object, without which a tenant is mirrored", "tenant", next.Name, "error", err)
-				omittedCount.Add(1)
+			case mayOmit && (failure.IsDamage(err) || errors.Is(err, objectstore.ErrUnreadable)):
+				mutex.Lock()
+				defer mutex.Unlock()
+				omissions = append(omissions, omission{object, err})
 				return nil
 			case err == nil && object.IsUnreadableList && !isKnown:
 				return failure.Errorf(failure.Unavailable, "%s was unreadable when its entries were listed", key)
@@ -92,9 +112,17 @@ func (s *tenantSync) copyObjects(ctx context.Context, next *manifest.Manifest) e
 			return err
 		})
 	}
-	err := group.Wait()
-	next.Mirror.Scrub.DamagedObjectCount += int(omittedCount.Load())
-	return err
+	if err := group.Wait(); err != nil || len(omissions) == 0 {
+		return err
+	}
+	if err := checkRestoresWithout(next, omissions); err != nil {
+		return err
+	}
+	for _, o := range omissions {
+		slog.Error("the source has a damaged object, without which a tenant is mirrored", "tenant", next.Name, "error", o.err)
+	}
+	next.Mirror.Scrub.DamagedObjectCount += len(omissions)
+	return nil
 }
 
 func (s *tenantSync) listStoredArchives() []manifest.Archive {
