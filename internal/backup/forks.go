@@ -43,6 +43,12 @@ func (t *Tenant) CommitForkSlot(ctx context.Context, fork chain.TenantID) error 
 	})
 }
 
+// CountFork gives a live fork a stored slot, whatever the quota.
+func (t *Tenant) CountFork(ctx context.Context, fork chain.TenantID) error {
+	t.pins.RenewSlots(fork)
+	return t.CommitForkSlot(ctx, fork)
+}
+
 // AddForkSlots counts existing forks against the tenant's quota, within an Update of next.
 func (t *Tenant) AddForkSlots(next *manifest.Manifest, forks []chain.TenantID) {
 	t.pins.AddSlots(next, forks)

@@ -80,11 +80,13 @@ func (r *Registry) sweepSlots(ctx context.Context, previousSweep int) error {
 	}
 	defer r.quota.sweepLock.Unlock()
 	var forks []chain.TenantID
+	// RenewSlots changes the slot of a fork that is undeleted during the sweep.
+	isSwept := map[manifest.ForkSlot]bool{}
 	r.editQuota(func(q *forkQuota) {
 		if q.lastSweep <= previousSweep {
 			q.sweepCount++
 			for _, slot := range q.slots {
-				forks = append(forks, slot.Fork)
+				forks, isSwept[slot] = append(forks, slot.Fork), true
 			}
 		}
 	})
@@ -100,7 +102,7 @@ func (r *Registry) sweepSlots(ctx context.Context, previousSweep int) error {
 		q.lastSweep = q.sweepCount
 		q.slots = slices.DeleteFunc(q.slots, func(slot manifest.ForkSlot) bool {
 			isForkDeleted, hasManifest := isDeleted[slot.Fork]
-			return isForkDeleted || !hasManifest && slot.ReservedAt < cutoff
+			return isSwept[slot] && (isForkDeleted || !hasManifest && slot.ReservedAt < cutoff)
 		})
 	})
 	return nil
@@ -123,12 +125,19 @@ func (r *Registry) StoreSlot(ctx context.Context, fork chain.TenantID, onCommit 
 
 // AddSlots counts forks that already exist, whatever the quota, and puts all slots into next.
 func (r *Registry) AddSlots(next *manifest.Manifest, forks []chain.TenantID) {
+	r.RenewSlots(forks...)
+	r.quota.storeSlots(next)
+}
+
+// RenewSlots counts forks that are live now, whatever the quota, in memory.
+func (r *Registry) RenewSlots(forks ...chain.TenantID) {
 	r.editQuota(func(q *forkQuota) {
 		for _, fork := range forks {
-			if !manifest.HasForkSlot(q.slots, fork) {
-				q.slots = append(q.slots, manifest.ForkSlot{Fork: fork, ReservedAt: r.Tenant.Clock.Now()})
+			index := slices.IndexFunc(q.slots, func(slot manifest.ForkSlot) bool { return slot.Fork == fork })
+			if index < 0 {
+				index, q.slots = len(q.slots), append(q.slots, manifest.ForkSlot{Fork: fork})
 			}
+			q.slots[index].ReservedAt = max(r.Tenant.Clock.Now(), q.slots[index].ReservedAt+1)
 		}
 	})
-	r.quota.storeSlots(next)
 }

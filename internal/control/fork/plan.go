@@ -126,7 +126,7 @@ func (p *Plan) PinBase(ctx context.Context, fork chain.TenantID, skipsWitness bo
 	return cmp.Or(p.service.requestPin(ctx, pin, p.Base.Parent, p.request.Source.Owner), writes.Wait())
 }
 
-// DescribeFork sets the fields of request that follow from the source.
+// DescribeFork sets the fields of request that follow from the source, apart from the result of ReserveSlot.
 func (p *Plan) DescribeFork(request *backup.CreateRequest) {
 	source, parent := p.Base.Manifest, p.Base.Parent
 	request.Reason, request.Parent, request.SourceRetention = manifest.ReasonFork, &parent, retention.GetInheritable(source)
@@ -135,7 +135,6 @@ func (p *Plan) DescribeFork(request *backup.CreateRequest) {
 		request.Ancestors = p.listAncestors()
 	}
 	request.Origin, request.RefusesDoubleQuotedStrings = p.origin, !source.AllowsDoubleQuotedStrings()
-	request.Limits = p.inheritLimits()
 }
 
 // NewReader returns a reader of the fork that request creates, which needs no object of that fork.

@@ -21,25 +21,28 @@ func chooseQuotaHolder(request Request, source *manifest.Manifest) manifest.Shar
 }
 
 // inheritLimits returns the limits of the fork: all of its source's but the protection against deletion.
+// The fork of an owner token also gets the later changes of its quota's holder.
 func (p *Plan) inheritLimits() manifest.Limits {
 	source := p.Base.Manifest
 	limits := source.Limits
 	limits.IsDeleteProtected, limits.ForkQuotaHolder = false, p.quotaHolder
-	if limits.MaxSizeBytes != 0 {
-		limits.InitialSizeBytes = int64(p.Base.Position.PageCount) * int64(source.PageSize)
-	}
+	limits.SetMaxSize(limits.MaxSizeBytes, int64(p.Base.Position.PageCount)*int64(source.PageSize))
+	isByToken, isSourceHolder := p.request.Creator != (manifest.Creator{}), p.quotaHolder.Tenant == source.Tenant
+	limits.InheritsMaxSize = isByToken && (isSourceHolder || limits.InheritsMaxSize)
+	limits.InheritsBlockWrites = isByToken && (isSourceHolder || limits.InheritsBlockWrites)
 	return limits
 }
 
 // ReserveSlot counts fork against its quota, or fails with failure.QuotaExceeded. PinBase makes that durable.
-func (p *Plan) ReserveSlot(ctx context.Context, fork chain.TenantID) error {
+// It returns the limits of fork, which name the tenant that has counted it.
+func (p *Plan) ReserveSlot(ctx context.Context, fork chain.TenantID) (manifest.Limits, error) {
 	err := p.requestSlot(ctx, slotRequest{Fork: fork})
 	if code, source := failure.CodeOf(err), p.request.Source; code == failure.PointExpired && p.quotaHolder.Tenant != source.ID {
 		// The holder's backup has expired, so the source counts its own forks.
 		p.quotaHolder = manifest.Share{Tenant: source.ID, Name: source.Name}
-		return p.requestSlot(ctx, slotRequest{Fork: fork})
+		err = p.requestSlot(ctx, slotRequest{Fork: fork})
 	}
-	return err
+	return p.inheritLimits(), err
 }
 
 type slotRequest struct {

@@ -113,8 +113,8 @@ type creation struct {
 	sourceOwner string
 	// install puts the database in the tenant's directory, and describes it in the request.
 	install func(context.Context, *localCopy, *backup.CreateRequest) error
-	// reserveSlot, if not nil, counts a fork against its quota. It follows the check of the name.
-	reserveSlot func(ctx context.Context, fork chain.TenantID) error
+	// reserveSlot, if not nil, counts a fork against its quota, and returns its limits. It follows the check of the name.
+	reserveSlot func(ctx context.Context, fork chain.TenantID) (manifest.Limits, error)
 	// pin, if not nil, pins a fork's point. It starts after the check of the name.
 	pin func(ctx context.Context, fork chain.TenantID, skipsWitness bool) error
 	// checkBase, which install may set, reads the indexes of a sparse fork's base beside the writes of its manifest.
@@ -164,6 +164,7 @@ func (c *creation) createTenant(ctx context.Context, shared *host) (*Tenant, err
 	if err == nil {
 		// The reservation of the temporary file ends next.
 		shared.storedSpace.recordTenant(c.tenant)
+		c.tenant.startInheritance()
 	}
 	return c.tenant, err
 }
@@ -179,7 +180,7 @@ func (c *creation) installFiles(ctx context.Context) error {
 	preparation.Go(func() (err error) {
 		c.isNameUnused, err = inspectNewName(preparationCtx, shared, c.name)
 		if err == nil && c.reserveSlot != nil {
-			err = c.reserveSlot(ctx, local.id)
+			c.request.Limits, err = c.reserveSlot(ctx, local.id)
 		}
 		if isPinning = err == nil && c.pin != nil; isPinning {
 			c.pinning.Go(func() error { return c.pin(ctx, local.id, c.answersEarly) })

@@ -49,7 +49,7 @@ func (t *Tenant) retryWhileLoaded(ctx context.Context, attempt func() error) {
 		if err == nil || !contextutil.Sleep(ctx, delay) || t.requests.getClosedError() != nil {
 			return
 		}
-		slog.Warn("the completion of a creation failed and is retried", "tenant", t.name, "error", err)
+		slog.Warn("a step after the creation or load of a tenant failed and is retried", "tenant", t.name, "error", err)
 	}
 }
 

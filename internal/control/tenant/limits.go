@@ -15,17 +15,17 @@ import (
 // applyLimits copies the limits that settings has to those of a database of sizeBytes.
 func applyLimits(limits *manifest.Limits, settings adminapi.TenantSettings, sizeBytes int64) {
 	if settings.MaxSizeBytes != nil {
-		if limits.MaxSizeBytes, limits.InitialSizeBytes = *settings.MaxSizeBytes, sizeBytes; limits.MaxSizeBytes == 0 {
-			limits.InitialSizeBytes = 0
-		}
+		limits.SetMaxSize(*settings.MaxSizeBytes, sizeBytes)
+		limits.InheritsMaxSize = false
 	}
 	if count := settings.MaxForkCount; count != nil {
+		limits.InheritsMaxSize, limits.InheritsBlockWrites = false, false
 		if limits.MaxForkCount, limits.ForkQuotaHolder = count, (manifest.Share{}); *count == adminapi.DefaultForkCount {
 			limits.MaxForkCount = nil
 		}
 	}
 	if settings.BlockWrites != nil {
-		limits.BlocksWrites = *settings.BlockWrites
+		limits.BlocksWrites, limits.InheritsBlockWrites = *settings.BlockWrites, false
 	}
 	if settings.DeleteProtection != nil {
 		limits.IsDeleteProtected = *settings.DeleteProtection

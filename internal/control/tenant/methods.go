@@ -26,6 +26,8 @@ func HandlePeers(server *peer.Server, getManager func() (*Manager, error)) {
 	peer.HandleWith(server, getManager, routing.LocateMethod, (*Manager).locateTenant)
 	peer.HandleWith(server, getManager, cluster.AddUncertainTimesMethod, (*Manager).addUncertainTimes)
 	peer.HandleWith(server, getManager, tokensMethod, (*Manager).readTokens)
+	peer.HandleWith(server, getManager, countForkMethod, (*Manager).countFork)
+	peer.HandleWith(server, getManager, inheritLimitsMethod, (*Manager).inheritLimits)
 	peer.HandleWith(server, getManager, revocationsMethod, (*Manager).serveRevocations)
 	peer.HandleWith(server, getManager, offerMethod, (*Manager).acceptOffer)
 	peer.HandleWith(server, getManager, awaitHydrationMethod, (*Manager).awaitHydration)

@@ -56,6 +56,7 @@ func (n nameBinder) recordName(ctx context.Context) error {
 		tenant.host.tasks.Go(func(ctx context.Context) { _ = recordHolder(ctx, tenant) })
 		return nil
 	}
+	defer tenant.startInheritance()
 	if pending.DeletedAt == 0 && n.executor.GetState().Name != lifecycle.NamePending {
 		// The tenant has committed, so it is served whether or not its source can be reached.
 		tenant.startCompletion(*pending, "")
@@ -166,6 +167,9 @@ func (t *Tenant) setDeletedAt(next *manifest.Manifest) error {
 func (n nameBinder) checkName(ctx context.Context, tenant *Tenant, bound chain.TenantID) (isRepaired bool, err error) {
 	defer tenant.repairListings(ctx)
 	defer tenant.storeLoadBound(ctx)
+	if !tenant.hasStartedInheritance.Load() {
+		tenant.startInheritance() // The former owner may have missed a change, or failed before its call.
+	}
 	if bound != tenant.id || !n.executor.GetState().HoldsName() {
 		err = tenant.runTask(ctx, lifecycle.NameCheckRequested, action.Handlers{
 			lifecycle.BindName: func(ctx context.Context) (lifecycle.Event, error) {

@@ -30,19 +30,8 @@ func (t *Tenant) UpdateSettings(ctx context.Context, settings adminapi.TenantSet
 		}
 	}
 	limitsWrites := settings.BlockWrites != nil || settings.MaxSizeBytes != nil
-	if limitsWrites {
-		defer t.excludeRestores(ctx)()
-	}
-	if !t.settingsLock.LockUnlessCancelled(ctx) {
-		return ctx.Err()
-	}
-	defer t.settingsLock.Unlock()
-	if isProtected := settings.DeleteProtection; isProtected != nil && *isProtected {
-		if err := checkProtectable(t.getBackup().Manifest()); err != nil {
-			return err
-		}
-	}
-	err = t.getBackup().Update(ctx, func(next *manifest.Manifest) error {
+	isProtecting := settings.DeleteProtection != nil && *settings.DeleteProtection
+	err = t.changeSettings(ctx, limitsWrites, isProtecting, func(next *manifest.Manifest) {
 		if settings.DoubleQuotedStrings != nil {
 			next.SetDoubleQuotedStrings(*settings.DoubleQuotedStrings, t.log.Head().Txid)
 		}
@@ -52,6 +41,30 @@ func (t *Tenant) UpdateSettings(ctx context.Context, settings adminapi.TenantSet
 		if applyLimits(&next.Limits, settings, t.getSizeBytes()); len(forks) > 0 {
 			t.getBackup().AddForkSlots(next, forks)
 		}
+	})
+	if err == nil && (limitsWrites || settings.MaxForkCount != nil) {
+		return t.propagateLimits(ctx)
+	}
+	return err
+}
+
+// changeSettings commits change. With limitsWrites, no write that the former limits admitted follows its return.
+// isProtecting is set if change sets delete_protection.
+func (t *Tenant) changeSettings(ctx context.Context, limitsWrites, isProtecting bool, change func(next *manifest.Manifest)) error {
+	if limitsWrites {
+		defer t.excludeRestores(ctx)()
+	}
+	if !t.settingsLock.LockUnlessCancelled(ctx) {
+		return ctx.Err()
+	}
+	defer t.settingsLock.Unlock()
+	if isProtecting {
+		if err := checkProtectable(t.getBackup().Manifest()); err != nil {
+			return err
+		}
+	}
+	err := t.getBackup().Update(ctx, func(next *manifest.Manifest) error {
+		change(next)
 		return commit.CheckNotExpired(next)
 	})
 	if err == nil && limitsWrites {

@@ -48,6 +48,10 @@ type Tenant struct {
 	// settingsLock orders deletions and changes of settings. commitLock is held from the check of a commit's limits to its end.
 	settingsLock, commitLock contextutil.Mutex
 
+	// inheritanceLock orders the calls of inheritLimits. hasStartedInheritance is set by startInheritance.
+	inheritanceLock       contextutil.Mutex
+	hasStartedInheritance atomic.Bool
+
 	// hasHeldName is set once the name is known to have referred to the tenant, which that of a refused creation never did.
 	hasHeldName atomic.Bool
 	// completionEnded is nil unless startCompletion has been called.

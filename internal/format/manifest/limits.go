@@ -2,6 +2,7 @@ package manifest
 
 import (
 	"cmp"
+	"reflect"
 	"slices"
 	"time"
 
@@ -28,6 +29,31 @@ type Limits struct {
 	ForkQuotaHolder   Share `json:"fork_quota_holder,omitzero"`
 	BlocksWrites      bool  `json:"block_writes,omitempty"`
 	IsDeleteProtected bool  `json:"delete_protection,omitempty"`
+	// InheritsMaxSize and InheritsBlockWrites make MaxSizeBytes and BlocksWrites copies of those of ForkQuotaHolder.
+	InheritsMaxSize     bool `json:"inherits_max_size,omitempty"`
+	InheritsBlockWrites bool `json:"inherits_block_writes,omitempty"`
+}
+
+// SetMaxSize sets MaxSizeBytes for a database of sizeBytes.
+func (l *Limits) SetMaxSize(maxSizeBytes, sizeBytes int64) {
+	if l.MaxSizeBytes, l.InitialSizeBytes = maxSizeBytes, sizeBytes; maxSizeBytes == 0 {
+		l.InitialSizeBytes = 0
+	}
+}
+
+// Inherit copies the limits of holder that a fork of sizeBytes takes from its ForkQuotaHolder. It reports whether l has changed.
+func (l *Limits) Inherit(holder Limits, sizeBytes int64) (isChanged bool) {
+	previous := *l
+	if l.InheritsMaxSize && l.MaxSizeBytes != holder.MaxSizeBytes {
+		l.SetMaxSize(holder.MaxSizeBytes, sizeBytes)
+	}
+	if l.InheritsBlockWrites {
+		l.BlocksWrites = holder.BlocksWrites
+	}
+	if !reflect.DeepEqual(l.MaxForkCount, holder.MaxForkCount) {
+		l.MaxForkCount = holder.MaxForkCount
+	}
+	return *l != previous
 }
 
 // ForkSlot counts a fork against a quota, until the fork's manifest is found to be deleted.

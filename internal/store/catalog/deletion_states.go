@@ -2,8 +2,10 @@ package catalog
 
 import (
 	"context"
+	"slices"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
@@ -15,4 +17,10 @@ func ReadDeletionStates(ctx context.Context, store objectstore.Store, ids []chai
 		isDeleted[m.Tenant] = m.IsDeleted()
 	}
 	return isDeleted, err
+}
+
+// ReadLiveManifests returns the manifests of ids that are neither deleted, absent nor damaged.
+func ReadLiveManifests(ctx context.Context, store objectstore.Store, ids []chain.TenantID) ([]*manifest.Manifest, error) {
+	manifests, err := readManifests(ctx, store, ids)
+	return slices.DeleteFunc(manifests, (*manifest.Manifest).IsDeleted), err
 }
