@@ -62,7 +62,7 @@ func NewService(options Options) *Service {
 			Store: options.Store, DataStore: budget.LimitStore(options.Store), Budget: budget, FS: options.FS,
 			Clock: options.Clock, FindCutoff: options.FindCutoff, PieceStore: cmp.Or(options.PieceStore, options.Store),
 			FindLifetimeCutoff: options.FindLifetimeCutoff, ListStreamRanges: options.Stream.ListUncertainTimes,
-			OnVerification: options.OnVerification,
+			OnVerification: options.OnVerification, FormatGate: options.FormatGate,
 		},
 		pool: scheduler.NewPool(options.Workers), compaction: options.buildCompactionSettings(), schedule: options.buildSchedule(),
 		tenants: map[chain.TenantID]*Tenant{}, indexLost: contextutil.NewSignal(),

@@ -15,39 +15,30 @@ type SizeMeasurer struct {
 	archivedBytes map[string]int64
 }
 
-// MeasureStoredBytes returns the size of the snapshots and segments of m. It reads each archive once.
+// MeasureStoredBytes returns the size of the snapshots and segments of m.
+// It reads only the archives that were written before format 5, each once.
 func (s *SizeMeasurer) MeasureStoredBytes(ctx context.Context, store objectstore.Store, m *manifest.Manifest) (int64, error) {
-	byteCount := sumGenerations(slices.Concat(m.Generations, m.Held, m.Recovered))
+	byteCount := manifest.SumStoredBytes(slices.Concat(m.Generations, m.Held, m.Recovered))
 	previous := s.archivedBytes
 	if s.archivedBytes = nil; len(m.Archives) > 0 {
 		s.archivedBytes = map[string]int64{}
 	}
 	for _, archive := range m.Archives {
 		key := archive.Copies[0].Key
+		if archive.StoredBytes != 0 && !m.IsKeyDamaged(key) {
+			byteCount += archive.StoredBytes
+			continue
+		}
 		archivedBytes, isKnown := previous[key]
 		if !isKnown {
 			generations, err := catalog.ReadUnlessLost(ctx, store, m, archive)
 			if err != nil {
 				return 0, err
 			}
-			archivedBytes = sumGenerations(generations)
+			archivedBytes = manifest.SumStoredBytes(generations)
 		}
 		s.archivedBytes[key] = archivedBytes
 		byteCount += archivedBytes
 	}
 	return byteCount, nil
-}
-
-func sumGenerations(generations []manifest.Generation) (byteCount int64) {
-	for _, generation := range generations {
-		if generation.Snapshot != nil {
-			byteCount += generation.Snapshot.StoredBytes
-		}
-		for _, segment := range generation.Segments {
-			for _, object := range segment.Objects {
-				byteCount += object.Size
-			}
-		}
-	}
-	return byteCount
 }

@@ -13,6 +13,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
+	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
@@ -33,6 +34,7 @@ type Node struct {
 	// FindCutoff decides what has expired, and FindLifetimeCutoff which forks are deleted.
 	FindCutoff, FindLifetimeCutoff clock.CutoffFinder
 	FS                             vfs.FS
+	FormatGate                     *formatgate.Gate
 	// OnVerification may be nil.
 	OnVerification func(adminapi.Verification)
 	Counters       Counters

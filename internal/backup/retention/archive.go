@@ -9,8 +9,8 @@ import (
 	"bilberry.dev/bilberry/internal/backup/resources"
 	"bilberry.dev/bilberry/internal/backup/verify"
 	"bilberry.dev/bilberry/internal/base/chain"
-	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/segment"
 	"bilberry.dev/bilberry/internal/store/catalog"
@@ -42,23 +42,30 @@ func CountArchivable(m *manifest.Manifest) int {
 	return count
 }
 
+// storeGenerations writes an archive. Its reference has their size, so that a measurement of usage reads nothing.
+func storeGenerations(ctx context.Context, tenant *resources.Tenant, generations []manifest.Generation) (manifest.Archive, error) {
+	archive, err := catalog.WriteArchive(ctx, tenant.DataStore, tenant.ID, generations)
+	if tenant.FormatGate.Allows(formatgate.RecordFormat) {
+		archive.StoredBytes = manifest.SumStoredBytes(generations)
+	}
+	return archive, err
+}
+
 // writeArchive stores the count oldest generations of m in an archive,
 // and returns the manifest change that commits it.
-func writeArchive(
-	ctx context.Context, store objectstore.Store, m *manifest.Manifest, count int, wallClock clock.Clock,
-) (func(*manifest.Manifest) error, error) {
+func writeArchive(ctx context.Context, tenant *resources.Tenant, m *manifest.Manifest, count int) (func(*manifest.Manifest) error, error) {
 	var extended []manifest.Generation
 	lastIndex := len(m.Archives) - 1
 	if lastIndex >= 0 && m.Archives[lastIndex].Copies[0].Size < maxArchiveBytes {
 		var err error
-		if extended, err = catalog.ReadUnlessLost(ctx, store, m, m.Archives[lastIndex]); err != nil {
+		if extended, err = catalog.ReadUnlessLost(ctx, tenant.DataStore, m, m.Archives[lastIndex]); err != nil {
 			return nil, err
 		}
 		if manifest.CheckUnderstood(extended) != nil {
 			extended = nil // A new archive follows the one that this release must not rewrite.
 		}
 	}
-	archive, err := catalog.WriteArchive(ctx, store, m.Tenant, slices.Concat(extended, m.Generations[:count]))
+	archive, err := storeGenerations(ctx, tenant, slices.Concat(extended, m.Generations[:count]))
 	if err != nil {
 		return nil, err
 	}
@@ -69,7 +76,7 @@ func writeArchive(
 		}
 		next.Generations = next.Generations[count:]
 		if extended != nil {
-			return ReplaceArchive(next, m.Archives[lastIndex], archive, wallClock.Now())
+			return ReplaceArchive(next, m.Archives[lastIndex], archive, tenant.Clock.Now())
 		}
 		next.Archives = append(next.Archives, archive)
 		return nil
@@ -127,7 +134,7 @@ func EditGenerationList(
 		if err := edit(&generations, index); err != nil {
 			return nil, err
 		}
-		edited, err := catalog.WriteArchive(ctx, tenant.DataStore, m.Tenant, generations)
+		edited, err := storeGenerations(ctx, tenant, generations)
 		return func(next *manifest.Manifest) error { return ReplaceArchive(next, archive, edited, tenant.Clock.Now()) }, err
 	}
 	return nil, ErrStale

@@ -74,7 +74,7 @@ func (e *Expirer) ArchiveGenerations(ctx context.Context) error {
 	if count == 0 {
 		return nil
 	}
-	change, err := writeArchive(ctx, e.Tenant.DataStore, m, count, e.Tenant.Clock)
+	change, err := writeArchive(ctx, e.Tenant, m, count)
 	if err != nil {
 		return err
 	}
@@ -173,7 +173,7 @@ func (e *Expirer) attemptHistoryExpiry(ctx context.Context) error {
 	}
 	checked = trial.Held
 	return e.RewriteLock.Run(ctx, func() error {
-		if err := expiry.WriteRemainder(ctx, store, e.Tenant.ID); err != nil {
+		if err := expiry.WriteRemainder(ctx, e.Tenant); err != nil {
 			return err
 		}
 		return e.Committer.Update(ctx, applyExpiry)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"bilberry.dev/bilberry/internal/backup/resources"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
@@ -105,11 +106,11 @@ func PlanExpiry(ctx context.Context, store objectstore.Store, m *manifest.Manife
 }
 
 // WriteRemainder stores the retained part of a partly expired archive. It must precede ApplyTo.
-func (e *Expiry) WriteRemainder(ctx context.Context, store objectstore.Store, tenant chain.TenantID) error {
+func (e *Expiry) WriteRemainder(ctx context.Context, tenant *resources.Tenant) error {
 	if e.remainder == nil {
 		return nil
 	}
-	archive, err := catalog.WriteArchive(ctx, store, tenant, e.remainder)
+	archive, err := storeGenerations(ctx, tenant, e.remainder)
 	e.remainderArchive = []manifest.Archive{archive}
 	return err
 }

@@ -198,6 +198,8 @@ type Archive struct {
 	Base            chain.Position `json:"base"`
 	Last            chain.Position `json:"last"`
 	GenerationCount int            `json:"generation_count"`
+	// StoredBytes, if not zero, is SumStoredBytes of the generations. It needs format 5.
+	StoredBytes int64 `json:"stored_bytes,omitempty"`
 }
 
 // Tokens is the revocation state of a tenant's tokens.
