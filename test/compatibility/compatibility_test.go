@@ -4,6 +4,7 @@ import (
 	"archive/zip"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
@@ -32,6 +33,8 @@ import (
 type storedFixture struct {
 	directory string
 	tenants   map[string]*expectedTenant
+	// records is nil for a fixture without recordsFileName.
+	records *expectedRecords
 }
 
 func runOnEachFixture(t *testing.T, test func(*testing.T, storedFixture)) {
@@ -44,6 +47,9 @@ func runOnEachFixture(t *testing.T, test func(*testing.T, storedFixture)) {
 		require.NoError(t, err)
 		require.NoError(t, json.Unmarshal(content, &fixture.tenants))
 		require.NotEmpty(t, fixture.tenants)
+		if content, err = os.ReadFile(filepath.Join(fixture.directory, recordsFileName)); !errors.Is(err, fs.ErrNotExist) {
+			require.NoError(t, errors.Join(err, json.Unmarshal(content, &fixture.records)))
+		}
 		t.Run(entry.Name(), func(t *testing.T) { test(t, fixture) })
 	}
 }
@@ -150,6 +156,7 @@ func TestStoredBackupRestoresEveryPublishedState(t *testing.T) {
 			_, err := inspect.DescribeObject(t.Context(), store, key)
 			require.NoError(t, err)
 		}
+		fixture.requireStoredRecords(t, store)
 		for name, expected := range fixture.tenants {
 			requireExactRestores(t, store, name, *expected, expected.PublishedTxid)
 			requireSourceTimes(t, store, name, expected)
@@ -204,6 +211,8 @@ func (f storedFixture) requireLastStates(cluster testCluster) {
 // requireContinuedHistory commits to each tenant, and compacts old and new transactions together.
 func (f storedFixture) requireContinuedHistory(cluster testCluster, store objectstore.Store) {
 	t, ctx := cluster.t, cluster.t.Context()
+	f.requireServedRecords(cluster, true)
+	f.requireLimits(cluster)
 	for name, expected := range f.listPermanentTenants() {
 		states := expected.States
 		if expected.Deleted {
@@ -214,7 +223,7 @@ func (f storedFixture) requireContinuedHistory(cluster testCluster, store object
 		cluster.requireMarksAndRestores(name, expected)
 		cluster.requireSourceStatus(name, expected)
 		lastTxid := expected.getLastState().Txid
-		if !expected.Following {
+		if !expected.isReadOnly() {
 			result, err := cluster.admin.ExecuteSQL(ctx, name, "CREATE TABLE after_upgrade(value)")
 			require.NoError(t, err)
 			lastTxid = result.Txid

@@ -22,6 +22,8 @@ const (
 	expectedFileName = "expected.json"
 	// century is the retention that keeps every point of a fixture from expiring.
 	century = "876000h"
+	// tokenKeyVariable gives every cluster the same key, so that the tokens in a fixture stay valid.
+	tokenKeyVariable = "BILBERRY_TOKEN_KEYS=token-key-of-the-compatibility-fixtures"
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
@@ -45,6 +47,8 @@ type expectedTenant struct {
 	WatermarkTime  chain.Time        `json:"watermark_time,omitempty"`
 	Marks          []adminapi.Mark   `json:"marks,omitempty"`
 	Restores       []expectedRestore `json:"restores,omitempty"`
+	// Settings is nil unless the tenant has limits.
+	Settings *adminapi.TenantSettings `json:"settings,omitempty"`
 }
 
 // expectedState describes an export of the live database, which no backup format has touched.
@@ -66,11 +70,15 @@ func startCluster(t *testing.T, directory, compactionInterval string) testCluste
 }
 
 func startClusterWithDormancy(t *testing.T, directory, compactionInterval, dormantAfter string) testCluster {
-	cluster := clustertest.Start(t, devcluster.Options{Directory: directory, Settings: map[string]string{
+	cluster := clustertest.Start(t, devcluster.Options{Directory: directory, Environment: []string{tokenKeyVariable}, Settings: map[string]string{
 		"retention": century, "failover_timeout": "1h", "compaction_interval": compactionInterval, "rewind_switch_bytes": "256KiB",
-		"dormant_after": dormantAfter,
+		"dormant_after": dormantAfter, "audit_retention": century,
 	}})
 	return testCluster{cluster, t, client.New(cluster.Nodes[0].URL, cluster.Info.AdminToken, client.Options{})}
+}
+
+func (c testCluster) connectWithToken(token string) *client.Client {
+	return client.New(c.Nodes[0].URL, token, client.Options{})
 }
 
 func (c testCluster) requireSuccess(_ any, err error) {

@@ -37,19 +37,27 @@ var requiredFeatures = []string{
 	"revoked token", "shared fork", "pin", "manifest_witness", "time_record", "uncertain times",
 	"cluster_record", "cluster_anchor", "pack with times", "index with times", "pack with announcements",
 	"dormant tenant", "dormant_entry", "commit summaries",
-	"uncaptured period", "cut-over tenant", "watermark_record", "mark", "restore record",
+	"uncaptured period", "cut-over tenant", "watermark_record", "mark", "restore record", "lineage",
+	"limits", "inherited limits", "fork slot", "archive size", "purged tenant", "purge_notice",
+	"agent_tokens", "audit_object", "usage_checkpoint", "usage_summary", "verification_record",
 }
 
 type generator struct {
 	testCluster
 	tenants map[string]*expectedTenant
+	records expectedRecords
 }
 
 func TestGenerateFixture(t *testing.T) {
 	if *generatedName == "" {
 		t.Skip("run make compatibility-fixture")
 	}
-	g := &generator{startClusterWithDormancy(t, t.TempDir(), "100ms", "1s"), map[string]*expectedTenant{}}
+	g := &generator{testCluster: startCluster(t, t.TempDir(), "100ms"), tenants: map[string]*expectedTenant{}}
+	g.writeSummarizedUsage()
+	require.NoError(t, g.Stop())
+
+	g.testCluster = startClusterWithDormancy(t, g.Directory, "100ms", "1s")
+	g.purgeAsStaff()
 	g.writeDormantTenant()
 	g.writeCompactedHistory()
 	g.killWithUnshippedLog()
@@ -61,6 +69,8 @@ func TestGenerateFixture(t *testing.T) {
 	g.writeFollowedTenants()
 	g.writeMarks()
 	g.writeTimeRecords()
+	g.writeLimitedTenants()
+	g.recordReports()
 	g.killWithUnshippedLog()
 	g.saveFixture(filepath.Join("testdata", *generatedName))
 }
@@ -192,7 +202,9 @@ func (g *generator) killWithUnshippedLog() {
 	for name, tenant := range g.tenants {
 		if tenant.PublishedTxid = tenant.getLastState().Txid; !tenant.Deleted && !tenant.Following {
 			g.requireSuccess(g.admin.SyncTenant(g.t.Context(), name))
-			liveNames = append(liveNames, name)
+			if !tenant.isReadOnly() {
+				liveNames = append(liveNames, name)
+			}
 		}
 	}
 	require.NoError(g.t, g.Emulator.SetFaults(g.t.Context(), 1, emulator.Rule{Fault: emulator.FaultUnavailable}))
@@ -202,6 +214,7 @@ func (g *generator) killWithUnshippedLog() {
 			g.tenants[name].UnshippedTxids = append(g.tenants[name].UnshippedTxids, g.tenants[name].getLastState().Txid)
 		}
 	}
+	g.requireSuccess(g.connectWithToken(g.records.StaffToken.Token).ExecuteSQL(g.t.Context(), "levels", unshippedStaffSQL))
 	g.killNodes()
 	require.NoError(g.t, g.Stores[0].Restart(g.t.Context())) // Ends the fault and the requests in flight.
 }
@@ -230,6 +243,12 @@ func listFeatures(report inspect.Report) []string {
 		addIf(len(content.ListForkPins()) > 0, "pin")
 		addIf(len(content.Pins) > len(content.ListForkPins()), "mark")
 		addIf(len(content.Restores) > 0, "restore record")
+		addIf(content.Lineage != nil, "lineage")
+		addIf(content.Limits.MaxSizeBytes > 0, "limits")
+		addIf(content.Limits.InheritsMaxSize, "inherited limits")
+		addIf(len(content.ForkSlots) > 0, "fork slot")
+		addIf(len(content.Archives) > 0 && content.Archives[0].StoredBytes > 0, "archive size")
+		addIf(content.IsPurged(), "purged tenant")
 		addIf(content.IsFollowing() && len(content.Source.Periods) > 0, "uncaptured period")
 		addIf(content.Source != nil && content.Source.IsCutOver, "cut-over tenant")
 		addIf(len(content.UncertainTimes) > 0, "uncertain times")
@@ -276,7 +295,11 @@ func (g *generator) buildArchive(addFiles func(*zip.Writer) error) []byte {
 func (g *generator) saveFixture(directory string) {
 	expected, err := json.MarshalIndent(g.tenants, "", " ")
 	require.NoError(g.t, err)
-	files := map[string][]byte{expectedFileName: append(expected, '\n'), storeArchiveName: g.buildArchive(g.addObjects)}
+	records, err := json.MarshalIndent(g.records, "", " ")
+	require.NoError(g.t, err)
+	files := map[string][]byte{
+		expectedFileName: append(expected, '\n'), recordsFileName: append(records, '\n'), storeArchiveName: g.buildArchive(g.addObjects),
+	}
 	for _, node := range g.Nodes {
 		files[node.ID+".zip"] = g.buildArchive(func(archive *zip.Writer) error { return archive.AddFS(os.DirFS(node.DataDir)) })
 	}

@@ -60,6 +60,7 @@ func TestStoredMirrorAndItsRecoveryRestoreEveryPublishedTxid(t *testing.T) {
 			}
 			_, err := recovery.Recover(t.Context(), store, "s3://recovered-again")
 			require.NoError(t, err)
+			fixture.requireStoredRecords(t, store)
 			for name, expected := range fixture.tenants {
 				requireSourceTimes(t, store, name, expected)
 				requireStoredMarks(t, store, name, expected)

@@ -26,7 +26,8 @@ func TestCopyOfAKilledClustersBucketRecoversEveryPublishedState(t *testing.T) {
 		require.Len(t, report.Tenants, len(fixture.tenants))
 
 		started := clustertest.Start(t, devcluster.Options{
-			NodeCount: 1, StoreURL: info.URL, StoreCredentials: info.Credentials, Settings: map[string]string{"retention": century},
+			NodeCount: 1, StoreURL: info.URL, StoreCredentials: info.Credentials, Environment: []string{tokenKeyVariable},
+			Settings: map[string]string{"retention": century, "audit_retention": century},
 		})
 		cluster := testCluster{started, t, client.New(started.Nodes[0].URL, started.Info.AdminToken, client.Options{})}
 		for _, tenant := range report.Tenants {
@@ -56,5 +57,7 @@ func TestCopyOfAKilledClustersBucketRecoversEveryPublishedState(t *testing.T) {
 			require.NoError(t, err)
 			require.Empty(t, result.Damaged, tenant.Name)
 		}
+		fixture.requireServedRecords(cluster, false)
+		fixture.requireLimits(cluster)
 	})
 }
