@@ -26,3 +26,21 @@ The quota has to hold under concurrent forks, across a failover, and for forks o
 A deletion does not call the source, since that call could be lost. A full quota reads the manifests of its slots instead, once for all waiting forks. So a refusal costs up to `max_fork_count` reads, and a pipeline that deletes its forks pays about one read for each.
 
 A fork by an owner token takes read, write, write, read, as one without a quota does. A fork of a shared fork sometimes showed more rounds, and I first blamed the slot. The trace has its two PUTs in the same rounds as the pin's; the name's PUTs came later, after the reads of the ancestors.
+
+## Later changes
+
+A fork copied its source's limits once. After `block_writes` and a limit of 100 kB on the source, a customer's fork still took a 500 kB insert. An undeleted fork, and one that recovery had completed, had no slot.
+
+| Option | Result |
+|-|-|
+| Ask the source at each commit, or cache its answer | A call on the commit path, and forks that stop when their source is down |
+| The source sends its values to each fork | Two changes can arrive out of order, and a fork that is being created misses both |
+| **The fork asks, and the source tells it when** | Chosen. One call counts the fork and returns the limits. A fork makes it in the background after its creation, recovery or undeletion, at its first audit on a node, and when a `PATCH` of the source asks. |
+
+A `PATCH` therefore writes one manifest for each fork: 0.9 s for 100 forks and 12 s for 1,000, on five nodes and MinIO on one machine at a load of 135. With 8 forks being created at a time during it, none of the 1,000 stayed writable.
+
+An administrator's fork does not follow, since it may be a recovery or a new customer from a template. Retention does not follow either: a fork may have become someone's production database, and winding down its source would then delete its history for good. Its `backup_bytes` are billed to the source's account.
+
+The quota refuses no undeletion, and the count follows in the background, so that a recovery does not need the source's owner.
+
+A fork's manifest was described beside the reservation of its slot. If the quota's holder had expired, the two raced, the fork recorded the expired holder, and each level of forks got a quota of its own.

@@ -18,7 +18,7 @@ A change of sizes alone waits up to 5 minutes for a checkpoint. Without that, a 
 
 Counts are attributed to the tenant's first use in the interval, not to the checkpoint's time. With the latter, a report "until now" would miss what its own flush has just written.
 
-Sizes come from the manifest and the stream's tail in memory. The manifest does not hold the size of archived generations; a new field would miss every existing archive, so an owner reads each archive once.
+Sizes come from the manifest and the stream's tail in memory. At first the manifest did not hold the size of archived generations, so each owner read each archive once: a request for each such tenant after every restart or move. The reference to an archive now has that size, and only archives from before format 5 are still read.
 
 `BenchmarkReadDay` reads a day of 20,000 tenants that are active in every hour, from memory, with every record stored twice, on a busy machine:
 
