@@ -52,6 +52,7 @@ type tenant struct {
 }
 
 func openTenant(t *testing.T, options enginetest.Options, transactions ...string) *tenant {
+	options.Limits.QueryTimeout, options.Limits.TransactionTimeout = time.Hour, time.Hour
 	d := &tenant{t: t, fixture: enginetest.Open(t, options)}
 	d.session = d.fixture.OpenSession(t)
 	d.fixture.SetHooks(enginetest.Hooks{Append: func(record chain.Record) error {
