@@ -140,7 +140,7 @@ func (e *Expiry) ApplyTo(m *manifest.Manifest, cutoff, now chain.Time) error {
 	m.AddGarbage(garbage, now)
 	m.Generations = slices.DeleteFunc(m.Generations, func(g manifest.Generation) bool { return e.isExpired(g.ID) })
 	m.HoldPinnedObjects(expired)
-	m.Gaps = slices.DeleteFunc(m.Gaps, func(gap manifest.Gap) bool { return gap.Base.Txid <= e.Oldest.Base.Txid })
+	m.ExpireGaps(e.Oldest.Base.Txid)
 	m.Rewinds = slices.DeleteFunc(m.Rewinds, func(rewind manifest.Rewind) bool { return rewind.Base.Txid <= e.Oldest.Base.Txid })
 	m.Damaged = slices.DeleteFunc(m.Damaged, func(damage manifest.Damage) bool {
 		return e.isExpired(damage.Generation) ||

@@ -112,6 +112,14 @@ func (g Gap) Err() error {
 		lost.FromTxid, lost.ToTxid, g.Generation, lost.FromTime, lost.ToTime, cause, g.Parent.Txid, g.Base.Txid).WithKey(g.Key)
 }
 
+// ExpireGaps removes the gaps whose base is at or before oldestTxid. The lineage keeps their links for marks.
+func (m *Manifest) ExpireGaps(oldestTxid chain.Txid) {
+	if m.Lineage != nil {
+		m.Lineage.AdvanceTo(m.Compacted.Txid, m.Gaps)
+	}
+	m.Gaps = slices.DeleteFunc(m.Gaps, func(gap Gap) bool { return gap.Base.Txid <= oldestTxid })
+}
+
 // FindGap returns the first gap that has a txid above after and at or below through.
 func (m *Manifest) FindGap(after, through chain.Txid) (Gap, bool) {
 	for _, gap := range m.Gaps {

@@ -91,6 +91,16 @@ func TestDiscardedCommitCountIsUnknownForATxidThatWasNotRead(t *testing.T) {
 	}
 }
 
+func TestDiscardedCommitCountOmitsAGapThatHasExpired(t *testing.T) {
+	base := chain.Position{Txid: GapTxidCount + 9} // The txids 6 to 9 are lost.
+	m := &Manifest{Compacted: base, Lineage: &Lineage{Through: 5}, Gaps: []Gap{{Parent: chain.Position{Txid: 5}, Base: base}}}
+	m.ExpireGaps(base.Txid)
+	require.Empty(t, m.Gaps)
+	count, isKnown := m.GetLineage().CountDiscardedCommits(base.Txid, 3)
+	require.True(t, isKnown)
+	require.EqualValues(t, 2, count)
+}
+
 func TestEndOfTheHistoryEndsTheLineage(t *testing.T) {
 	m := &Manifest{Lineage: &Lineage{Through: 9, Links: []Link{{Txid: 4, ParentTxid: 1}, {Txid: 8, ParentTxid: 2}}}}
 	m.EndHistoryAt(chain.Position{Txid: 6}, 0)
