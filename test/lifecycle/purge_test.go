@@ -443,3 +443,25 @@ func TestAuditLogHasAPurgeByIDUnderItsNameAndNoDoubleQuotedString(t *testing.T) 
 		require.NotContains(t, text.String(), "Lovelace")
 	})
 }
+
+func TestPurgedTenantIsNotFoundThroughACachedRoute(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(1)
+		f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
+		for _, machine := range f.Machines {
+			f.requireSuccess(f.connect(machine).ResolvePoint(f.ctx, name, chain.Point{}))
+		}
+		f.requireSuccess(f.admin.PurgeTenant(f.ctx, name, confirmedPurge))
+		// The last owner loads the tombstone again, and keeps it until it has repeated the end of the expiry.
+		f.hook.Store(new(storeHook(func(_ *cluster.Machine, method, key string) {
+			if method == "PUT" && strings.HasSuffix(key, ".bound") {
+				time.Sleep(time.Minute)
+			}
+		})))
+		for _, machine := range f.Machines {
+			_, err := f.connect(machine).RestoreTenant(f.ctx, name, chain.Point{})
+			f.requireCode(failure.TenantNotFound, err)
+			require.ErrorContains(t, err, "purged")
+		}
+	})
+}

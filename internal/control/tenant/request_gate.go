@@ -37,7 +37,8 @@ func (t *Tenant) AdmitRequest(ctx context.Context) error {
 	if found && live.Tenant != t.id {
 		return t.newReusedNameError(live.Tenant)
 	}
-	return cmp.Or(err, nameErr)
+	// A cached route makes the last owner load the tombstone again.
+	return cmp.Or(err, nameErr, catalog.CheckNotPurged(t.getBackup().Manifest()))
 }
 
 func (t *Tenant) newReusedNameError(successor chain.TenantID) error {

@@ -56,11 +56,19 @@ func readManifestByName(
 	if err != nil {
 		return nil, err
 	}
-	if current.Manifest.IsPurged() {
-		return nil, failure.Errorf(failure.TenantNotFound, "tenant %q was deleted and purged", name)
+	if err := CheckNotPurged(current.Manifest); err != nil {
+		return nil, err
 	}
 	if current.Manifest.IsTombstone() {
 		return nil, failure.Errorf(failure.TenantNotFound, "tenant %q was deleted and its backup has expired", name)
 	}
 	return current.Manifest, nil
+}
+
+// CheckNotPurged returns the error of a request for the name of a purged tenant.
+func CheckNotPurged(current *manifest.Manifest) error {
+	if current.IsPurged() {
+		return failure.Errorf(failure.TenantNotFound, "tenant %q was deleted and purged", current.Name)
+	}
+	return nil
 }
