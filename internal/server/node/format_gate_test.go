@@ -16,7 +16,10 @@ import (
 func getError(_ any, err error) error { return err }
 
 func TestLimitsStaffAndReportsWaitForFormat5(t *testing.T) {
-	network, store, nodes := startShopCluster(t)
+	network, first := startShopNode(t)
+	store := first.store
+	nodes := []*testNode{first, network.newNode("other", "other", store, 0)}
+	startNodes(nodes[1])
 	ctx, admin := t.Context(), nodes[0].admin
 	owner, err := admin.CreateToken(ctx, "shop", adminapi.TokenRequest{Access: adminapi.AccessOwner})
 	require.NoError(t, err)
@@ -25,7 +28,7 @@ func TestLimitsStaffAndReportsWaitForFormat5(t *testing.T) {
 	for _, node := range nodes {
 		node.revertToFormat4()
 	}
-	startNodes(nodes[:2]...)
+	startNodes(nodes[0])
 	nodes[0].requireRowCount(1)
 
 	calls := map[string]func() error{
@@ -73,7 +76,7 @@ func TestLimitsStaffAndReportsWaitForFormat5(t *testing.T) {
 		}
 	}
 
-	startNodes(nodes[2])
+	startNodes(nodes[1])
 	for _, call := range calls {
 		network.waitUntil(call)
 	}
