@@ -169,3 +169,29 @@ func TestForksOfAPurgedSourceShareTheQuotaOfTheirOldestAncestor(t *testing.T) {
 		require.Len(f.t, f.forkConcurrently(grandchild, "grandchild", "deep", 3), 1)
 	})
 }
+
+func TestOwnerTokenCannotForkItsWayBeyondTheSizeLimit(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(1)
+		f.commit(growingSQL)
+		large := chain.AtTxid(f.waitForStatus().CommitTxid)
+		f.commit("DELETE FROM blobs")
+		f.commit("VACUUM")
+		f.commit("CREATE TABLE keys AS SELECT value FROM generate_series(1, 9)")
+		f.commit("CREATE TRIGGER refill AFTER DELETE ON keys BEGIN INSERT INTO blobs VALUES (randomblob(900000)); END")
+		limit := adminapi.TenantSettings{MaxSizeBytes: new(int64(100_000))}
+		f.setLimits(name, limit)
+		owner := f.connectAsOwner()
+		_, err := owner.ForkTenant(f.ctx, name, "large", large)
+		f.requireCode(failure.QuotaExceeded, err)
+		f.requireSuccess(f.admin.ForkTenant(f.ctx, name, "large", large))
+
+		// The first deletion takes the headroom, which neither a fork nor the same setting renews.
+		f.commit("DELETE FROM keys WHERE value = 1")
+		f.forkWithToken(owner, name, "copy")
+		f.setLimits(name, limit)
+		for _, tenant := range []string{name, "copy"} {
+			f.requireSQLCode("quota_exceeded", tenant, "DELETE FROM keys WHERE value = 2")
+		}
+	})
+}

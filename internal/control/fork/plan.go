@@ -3,6 +3,7 @@ package fork
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -81,7 +82,14 @@ func (s *Service) newPlan(request Request, base Base, defaultRetention time.Dura
 			"%d forks share the objects of tenant %q, which is the limit; a deleted one counts until its backup expires",
 			maxPinCount, request.Source.Name)
 	}
-	return plan, nil
+	return plan, plan.checkSize()
+}
+
+// findSourceHead returns the last published position of the source.
+func (p *Plan) findSourceHead() chain.Position {
+	source := p.Base.Manifest
+	candidates := []chain.Position{p.Base.Position, source.Compacted, source.Owner.Start, p.Base.Tail.Head}
+	return slices.MaxFunc(candidates, func(a, b chain.Position) int { return cmp.Compare(a.Txid, b.Txid) })
 }
 
 func (p *Plan) listAncestors() []chain.TenantID {
@@ -107,7 +115,7 @@ func (p *Plan) isShared() bool {
 func (p *Plan) IsFarFromExpiry(now chain.Time) bool {
 	source, position := p.Base.Manifest, p.Base.Position
 	remaining := source.Retention.Period
-	if position.Txid < max(source.Compacted.Txid, source.Owner.Start.Txid, p.Base.Tail.Head.Txid) {
+	if position.Txid < p.findSourceHead().Txid {
 		remaining -= max(0, time.Duration(now-position.Time)) // The latest state does not age.
 	}
 	return !source.IsDeleted() && remaining >= minRemainingRetention

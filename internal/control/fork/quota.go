@@ -26,11 +26,25 @@ func (p *Plan) inheritLimits() manifest.Limits {
 	source := p.Base.Manifest
 	limits := source.Limits
 	limits.IsDeleteProtected, limits.ForkQuotaHolder = false, p.quotaHolder
-	limits.SetMaxSize(limits.MaxSizeBytes, int64(p.Base.Position.PageCount)*int64(source.PageSize))
 	isByToken, isSourceHolder := p.request.Creator != (manifest.Creator{}), p.quotaHolder.Tenant == source.Tenant
+	if !isByToken && limits.MaxSizeBytes != 0 { // Otherwise each fork in a chain would add to the headroom of deletions.
+		limits.InitialSizeBytes = p.getSizeBytes(p.Base.Position)
+	}
 	limits.InheritsMaxSize = isByToken && (isSourceHolder || limits.InheritsMaxSize)
 	limits.InheritsBlockWrites = isByToken && (isSourceHolder || limits.InheritsBlockWrites)
 	return limits
+}
+
+func (p *Plan) getSizeBytes(position chain.Position) int64 {
+	return int64(position.PageCount) * int64(p.Base.Manifest.PageSize)
+}
+
+// checkSize refuses an owner token the fork of a point to which it could not restore the source.
+func (p *Plan) checkSize() error {
+	if p.request.Creator == (manifest.Creator{}) {
+		return nil
+	}
+	return p.Base.Manifest.Limits.CheckGrowth(p.request.Name, p.getSizeBytes(p.findSourceHead()), p.getSizeBytes(p.Base.Position), false)
 }
 
 // ReserveSlot counts fork against its quota, or fails with failure.QuotaExceeded. PinBase makes that durable.

@@ -34,8 +34,11 @@ type Limits struct {
 	InheritsBlockWrites bool `json:"inherits_block_writes,omitempty"`
 }
 
-// SetMaxSize sets MaxSizeBytes for a database of sizeBytes.
+// SetMaxSize sets MaxSizeBytes for a database of sizeBytes. Repeating a value gives deletions no new headroom.
 func (l *Limits) SetMaxSize(maxSizeBytes, sizeBytes int64) {
+	if maxSizeBytes == l.MaxSizeBytes {
+		return
+	}
 	if l.MaxSizeBytes, l.InitialSizeBytes = maxSizeBytes, sizeBytes; maxSizeBytes == 0 {
 		l.InitialSizeBytes = 0
 	}
@@ -44,7 +47,7 @@ func (l *Limits) SetMaxSize(maxSizeBytes, sizeBytes int64) {
 // Inherit copies the limits of holder that a fork of sizeBytes takes from its ForkQuotaHolder. It reports whether l has changed.
 func (l *Limits) Inherit(holder Limits, sizeBytes int64) (isChanged bool) {
 	previous := *l
-	if l.InheritsMaxSize && l.MaxSizeBytes != holder.MaxSizeBytes {
+	if l.InheritsMaxSize {
 		l.SetMaxSize(holder.MaxSizeBytes, sizeBytes)
 	}
 	if l.InheritsBlockWrites {
