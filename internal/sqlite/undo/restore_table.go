@@ -29,7 +29,9 @@ type tableRestore struct {
 	sourceIndex *searchIndex
 	// copies has the staged tables by their names in past.
 	copies map[string]*tableCopy
-	report adminapi.RestoreTableReport
+	// references has the temporary table of stageReferences for each identifyForeignKey.
+	references map[string]string
+	report     adminapi.RestoreTableReport
 }
 
 // RestoreTable creates a table of past in the live database. It ignores request.Point.
@@ -38,7 +40,7 @@ func RestoreTable(
 ) (adminapi.RestoreTableReport, adminapi.UndoOutcome, error) {
 	r := &tableRestore{
 		session: startLiveSession(ctx, options, request.DryRun, past), options: options, request: request,
-		past: openPastState(ctx, past, options), copies: map[string]*tableCopy{},
+		past: openPastState(ctx, past, options), copies: map[string]*tableCopy{}, references: map[string]string{},
 		report: adminapi.RestoreTableReport{Indexes: []string{}, Triggers: []string{}, SearchIndexes: []string{}},
 	}
 	defer r.past.close()
@@ -59,6 +61,9 @@ func RestoreTable(
 		r.previewTable(r.makePlan(r.readSchema("main")), attached)
 		outcome, err := r.finishWrite(r.getTxid(), true)
 		return r.report, outcome, err
+	}
+	if r.sourceIndex == nil {
+		r.stageReferences()
 	}
 	undoTxid := r.beginWrite()
 	progress.Report(ctx, "write", 0, 0)
@@ -265,14 +270,18 @@ func (r *tableRestore) previewTable(plan restorePlan, attached schema) {
 	r.reportPlan(plan)
 	r.planAttachedObjects(plan, attached)
 	r.report.RowCount = r.copies[r.source.name].rowCount
-	r.report.OrphanCount = r.recordOrphans(r.target).countNew(r.listForeignKeys(r.target, true), r.request.AllowOrphans)
+	r.report.OrphanCount = r.countStagedOrphans()
 }
 
 func (r *tableRestore) writeTable(plan restorePlan, attached schema) {
 	if r.err != nil {
 		return
 	}
-	orphans := r.recordOrphans(r.target)
+	if r.sourceIndex == nil {
+		r.report.OrphanCount = r.countStagedOrphans()
+	} else {
+		r.recordOrphans(r.target)
+	}
 	sequence := max(r.past.readSequence(r.source.name), r.readSequence(r.target))
 	r.setError(r.past.err)
 	if r.reportPlan(plan); plan.replaced != nil {
@@ -295,8 +304,8 @@ func (r *tableRestore) writeTable(plan restorePlan, attached schema) {
 	}
 	if r.sourceIndex != nil {
 		r.report.RowCount = r.countRows(r.target)
+		r.report.OrphanCount = r.countNewOrphans(r.listForeignKeys(r.target, false), r.request.AllowOrphans)
 	}
-	r.report.OrphanCount = orphans.countNew(r.listForeignKeys(r.target, false), r.request.AllowOrphans)
 }
 
 // countRows avoids a scan of an FTS5 table, which may be unable to list its rows or to read its content.

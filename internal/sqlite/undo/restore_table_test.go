@@ -117,6 +117,15 @@ func TestOrphansNeedPermission(t *testing.T) {
 	require.EqualValues(t, 1, d.requireRestore(request).OrphanCount)
 }
 
+func TestOrphanIsFoundAmongValuesThatItsColumnConsidersEqual(t *testing.T) {
+	t.Parallel()
+	for _, values := range []string{"('a'), ('A')", "(1), (1.0)"} {
+		d := openTenant(t, enginetest.Options{}, `CREATE TABLE p(k TEXT PRIMARY KEY); CREATE TABLE c(k COLLATE NOCASE REFERENCES p);
+			INSERT INTO p VALUES ('a'), ('A'), ('1'), ('1.0'); INSERT INTO c VALUES (NULL), `+values, "DROP TABLE c; DELETE FROM p WHERE k IN ('A', '1.0')")
+		require.EqualValues(t, 1, d.requireRestore(adminapi.RestoreTableRequest{Table: "c", AllowOrphans: true}).OrphanCount, values)
+	}
+}
+
 func TestDryRunOfARestoreNeedsNoWriteLock(t *testing.T) {
 	t.Parallel()
 	d := openTenant(t, enginetest.Options{}, family+`; CREATE TABLE "it's"(id INTEGER PRIMARY KEY, parent REFERENCES "it's", p REFERENCES p);
