@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -203,7 +204,7 @@ func (f *rowFormatter) WriteRow(row []engine.Value) error {
 		case engine.Null:
 			texts[index] = "NULL"
 		case engine.Integer:
-			texts[index] = fmt.Sprint(value.Integer)
+			texts[index] = strconv.FormatInt(value.Integer, 10)
 		case engine.Float:
 			texts[index] = fmt.Sprintf("%vf", value.Float)
 		case engine.Text:

@@ -69,8 +69,7 @@ type historyScan struct {
 	// current is the state up to which the commits have been compared.
 	current *replayedState
 	// stored is the base of current, unless that is the last reverted commit.
-	stored  ClosablePages
-	schemas rowdiff.SchemaCache
+	stored ClosablePages
 	// leaves has their tables as the last full comparison found them. It is nil before that, and with an R-tree.
 	leaves *rowdiff.LeafComparer
 

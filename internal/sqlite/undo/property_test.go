@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -23,21 +24,27 @@ var seedCount = flag.Int("undo.seeds", 12, "the number of seeds of each property
 // rowSet has the text of each row of a database by its table and key, as SQL reads it.
 type rowSet map[string]string
 
-// readRows identifies a row by its declared primary key, or else by its rowid. With byRowID it prefers the rowid.
-func (d *tenant) readRows(byRowID bool) rowSet {
-	rows := rowSet{}
+// readRows identifies each of rows by its declared primary key, or else by its rowid. byRowID prefers the rowid.
+func (d *tenant) readRows() (rows, byRowID rowSet) {
+	rows, byRowID = rowSet{}, rowSet{}
 	for _, table := range d.queryRows(`SELECT name, wr, type FROM pragma_table_list WHERE schema = 'main' AND type IN ('table', 'virtual')
 		AND name NOT LIKE 'sqlite%' AND name NOT IN ('external', 'contentless', 'partial') AND name NOT LIKE '%note_search'`) {
 		name := strings.Trim(table[0], "'")
 		key := d.queryNames("SELECT name FROM pragma_table_info(" + table[0] + ") WHERE pk ORDER BY pk")
-		if len(key) == 0 || byRowID && table[1] == "0" {
+		if len(key) == 0 {
 			key = []string{"rowid"}
 		}
-		for _, row := range d.queryRows("SELECT " + strings.Join(key, ", ") + ", * FROM " + name) {
-			rows[name+" "+strings.Join(row[:len(key)], " ")] = strings.Join(row[len(key):], " ")
+		rowID := key
+		if table[1] == "0" {
+			rowID = []string{"rowid"}
+		}
+		for _, row := range d.queryRows("SELECT " + strings.Join(slices.Concat(key, rowID), ", ") + ", * FROM " + name) {
+			values := strings.Join(row[len(key)+len(rowID):], " ")
+			rows[name+" "+strings.Join(row[:len(key)], " ")] = values
+			byRowID[name+" "+strings.Join(row[len(key):][:len(rowID)], " ")] = values
 		}
 	}
-	return rows
+	return rows, byRowID
 }
 
 // listChanges returns the rows of to that differ, with an empty text for a deleted one.
@@ -79,7 +86,8 @@ func newRandomHistory(t *testing.T, seed uint64, options sqlgen.RichOptions) *ra
 
 func (h *randomHistory) recordRows() {
 	if len(h.rows) < len(h.images) {
-		h.rows, h.rowIDs = append(h.rows, h.readRows(false)), append(h.rowIDs, h.readRows(true))
+		rows, byRowID := h.readRows()
+		h.rows, h.rowIDs = append(h.rows, rows), append(h.rowIDs, byRowID)
 	}
 }
 
@@ -319,8 +327,9 @@ func TestRestoredTableEqualsThePastOne(t *testing.T) {
 			}
 			return selected
 		}
+		_, current := h.readRows()
 		for _, name := range names {
-			previous := h.readRows(true)
+			previous := current
 			request := adminapi.RestoreTableRequest{Table: name, Replace: true, AllowOrphans: true, DryRun: true}
 			preview, err := h.restoreTable(chain.Txid(txid), request)
 			require.NoError(t, err, name)
@@ -328,7 +337,8 @@ func TestRestoredTableEqualsThePastOne(t *testing.T) {
 			report, err := h.restoreTable(chain.Txid(txid), request)
 			require.NoError(t, err, name)
 			require.Equal(t, report, preview)
-			require.Empty(t, listChanges(selectTable(h.readRows(true), name), selectTable(h.rowIDs[txid], name)), name)
+			_, current = h.readRows()
+			require.Empty(t, listChanges(selectTable(current, name), selectTable(h.rowIDs[txid], name)), name)
 			if len(selectTable(previous, name)) > 0 { // A renamed table keeps the names of its indexes.
 				require.Equal(t, definitions[name], describe(name))
 			}
@@ -336,7 +346,8 @@ func TestRestoredTableEqualsThePastOne(t *testing.T) {
 		for _, name := range names {
 			_, err := h.restoreTable(chain.Txid(txid), adminapi.RestoreTableRequest{Table: name, NewName: "copy_" + name})
 			require.NoError(t, err, name)
-			require.Empty(t, listChanges(selectTable(h.readRows(true), "copy_"+name), selectTable(h.rowIDs[txid], name)), name)
+			_, current = h.readRows()
+			require.Empty(t, listChanges(selectTable(current, "copy_"+name), selectTable(h.rowIDs[txid], name)), name)
 		}
 		require.Equal(t, "'ok'", h.query("PRAGMA integrity_check"))
 		h.checkNotes()

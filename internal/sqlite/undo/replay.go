@@ -85,9 +85,11 @@ func (o *pageOverlay) readImage(ctx context.Context, number uint32) (image []byt
 		if image = make([]byte, o.base.PageSize()); number <= o.basePageCount {
 			err = o.base.ReadPages(ctx, number, image)
 		}
+	} else if len(page.patches) > 0 {
+		image = slices.Clone(image)
 	}
 	for index := 0; index < len(page.patches) && err == nil; index++ {
-		image, err = applyPatch(image, page.patches[index])
+		err = patch.Apply(image, image, page.patches[index])
 	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()

@@ -29,6 +29,8 @@ type revert struct {
 	request       adminapi.RevertRequest
 	before, after *pastState
 
+	schemas rowdiff.SchemaCache
+
 	stages []*stage
 	keys   []*followedKey
 	// reassignedParents has the stages in which the commits have passed a referenced key from one row to another.
@@ -128,7 +130,7 @@ func (r *revert) stageCommits(commits Commits) {
 		return
 	}
 	options := r.options.newDiffOptions()
-	options.Table, options.ChangedPages = r.request.Table, commits.ChangedPages
+	options.Table, options.ChangedPages, options.Schemas = r.request.Table, commits.ChangedPages, &r.schemas
 	diff, err := rowdiff.Open(r.ctx, commits.Before, commits.After, options)
 	if r.setError(err); err != nil {
 		return
