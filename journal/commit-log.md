@@ -54,3 +54,22 @@ Maxima in the references to archives would save the 0.3 s, and were not needed. 
 The newest commits come from the node log. That needs no publication, and saves one request for each pack. Unlike the log's other readers, this one drops no record after a read error.
 
 A commit without counts passes every filter that it cannot decide. Listing such commits as ranges would be shorter, but a script that reads only `commits` would miss an in-place restore.
+
+## Rules in detail
+
+`GET /commits` lists the retained commits through the last acknowledged one, oldest first. It holds no SQL text or values. It also works on a deleted tenant. For the admin token, a fork's log starts with the commits that its `source` retains.
+
+| Parameter | Selects |
+|-|-|
+| `from_txid`, `to_txid`, `from_time`, `to_time` | An inclusive range. Times also select the commits of any period in them that the agent missed or could not time. |
+| `table` | Commits that changed its rows or its definition |
+| `schema_changed` | `true` or `false` |
+| `min_rows` | Commits with at least that many row operations, in `table` if that is given |
+| `skip_uncounted` | Only commits with row counts |
+
+| Field of a commit | Meaning |
+|-|-|
+| `txid`, `timestamp`, `page_count` | `page_count` is the number of changed pages. |
+| `schema_changed`, `schema_tables` | Whether a definition changed, and of which tables and views. An index or trigger counts for its table. |
+| `tables` | `name`, `inserted`, `updated` and `deleted`. They count operations, so a row that was updated twice counts twice. Triggers and cascades count, and rolled-back statements do not. `REPLACE` counts a deletion and an insertion, and a virtual table has its own name, except that `restore-table` lists the shadow tables that it copies. `DROP TABLE` counts its rows as deleted. |
+| `counted` | False for an import, an in-place restore or all that the agent missed in a period (`origin` is `import`, `rewind` or `resync`), a commit from before the upgrade or from the agent, and one that changed about 2,000 tables or more. `tables` is then empty, and an unknown field is null. **Such a commit passes every filter that it may match.** |

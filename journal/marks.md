@@ -50,3 +50,14 @@ Any later owner compares the checksum at the link's txid with the target's. The 
 | 2,000 | 30 s | 2.6 s | 59 s | 57 s |
 
 A tenant takes about a second, mostly in serial store writes, so the time falls with `--concurrency`. At 128, the node that served the command was killed after 300 of 2,000 tenants, and the command after 1,016. The resumed run found 1,144 done and restored the other 856 in 12.5 s. Every tenant had exactly one new txid.
+
+## Rules in detail
+
+- Without `--expires-in` a mark never expires. It never moves: repeating it at the same txid can only postpone its expiry, and another txid gives `conflict`.
+- A tenant has at most 100. They need every node upgraded. An owner token cannot delete an administrator's.
+- Beyond retention, a mark keeps the snapshot before it and the segments up to it, which are scrubbed and mirrored. The live database cannot repair those; `restorable` is false after damage. An in-place restore to such a mark is one transaction, however large.
+- A deleted tenant, dormant or not, keeps its marks until its backup expires. Then they end, whatever their expiry. To keep one, fork it.
+- `cluster recover` keeps the marks whose txids the mirror has.
+- A fork starts without marks, and can mark its first txid or a later one. `tenant reset --mark` names a mark of its source.
+
+The journal fixes the point and the tenants' ids. After an interruption or a failure, repeat the command with it: no tenant is restored twice, and a deleted one or the next holder of its name is left alone. `fleet undo` returns each restored tenant to its state just before, which must still be within retention. With the journal of a `fleet mark`, it deletes the marks that the run made.

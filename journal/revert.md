@@ -76,3 +76,22 @@ A revert takes the own rows if that is exact, else the triggers, else a rebuild,
 The table is built with its indexes in the temporary database. Under the write lock SQLite copies its records and index entries in order. For 1.1 GB in 2 million rows with two indexes that is 11 of 50 s. Writing in many small transactions under a hidden name would shorten the pause, but a crash would leave a part, and the result would not have one `undo_txid`.
 
 A dry run first wrote the table and rolled it back, so opening the console's dialog stopped the tenant's writes. It now counts the orphans of the staged copy in a read transaction. The dry run of a revert or a virtual table needs SQLite's own checks of the written rows, so it writes a private copy of its snapshot, without the write lock.
+
+## Table restores in detail
+
+- The search indexes that its triggers maintain go back with it, and others on its content are rebuilt. One that also stores rows of other tables, or whose triggers were added since, is refused. An FTS5 or R-tree table can be restored by itself.
+- `broken_triggers` refer to a table or column that no longer exists. Writes that fire them fail until you restore that too, or drop them.
+- With `new_name`, indexes and triggers get that name as a prefix, and triggers are left out if they write to a search index, are broken, or a cascade could fire them. The copy keeps its foreign keys, so a parent's deletion cascades to it or fails; drop it when you are done.
+- A row of the table or of its children that would lose or lack its parent gives `conflict`. Restore the parents first, or set `allow_orphans`.
+
+## Times on a development cluster
+
+| On `bilberry dev`, on a busy machine | Reply, s | Writes pause, s |
+|-|-|-|
+| Revert one row, in 4 GB | 0.15–0.4 | 0.01 |
+| Revert 100,000 updated rows; deleted rows | 3.9–4.6; 2.1–3.1 | 1.3–1.8; 1.0–1.3 |
+| The same number, spread over 1.1 GB (one run) | 25 | 8 |
+| Compare 20,000 later commits to a 20 MB table; 50,000 to another table | 1.7–2.8; 0.2–0.5 | |
+| Revert 100,000 of 2 million rows, 10 s after the mistake, during 400 to 700 updates a second | 18–39 | |
+| Revert 30,000 of 300,000 rows, 10 s after the mistake, during 3,500 commits a second | 20–22 | under 0.9 |
+| Restore 100,000 rows; 1.1 GB with two indexes | 1.6–1.9; 49–52 | 0.4; 11 |

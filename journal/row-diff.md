@@ -60,3 +60,15 @@ The command used at most 67 MB. Large changes are bound by JSON: with `--json`, 
 - An overflow page without a cell nearby first made the diff compare everything. That is common once rows reuse free pages, so the scan replaced it.
 - The list of changed pages first ended at a rewind by a switch. It now follows the rewind to its target.
 - The table first decoded rows with `encoding/json` tokens and formatted every value: 64 s of CPU time for a million rows, against 25 s.
+
+## Rules in detail
+
+A page has the receipts `from` and `to`, and `changes` by table and key, each with `table`, `operation`, `key`, `before` and `after`. The first page also has `schema_changes`. `limit` may be 10,000. A page may be empty and still have a `next_cursor`, which keeps both points, also after a failover.
+
+- **Values** are JSON. Integers have 64 bits, and a real number has a decimal point or an exponent. A blob, or text that is not UTF-8, is `{"type", "base64"}`, and an infinity `{"type": "float", "value"}`.
+- **The key** is the rowid, or the primary key of a `WITHOUT ROWID` table. `VACUUM` renumbers a table that has no primary key and no index, and the diff shows that.
+- **Altered tables.** Columns match by name, or else by position. An added or dropped column makes a row differ unless it has its default. A table whose key is redefined has all rows deleted and inserted, as does one that was both renamed and moved by `VACUUM`.
+- **Virtual tables** appear as their shadow tables, with `virtual_table` set.
+- **Time** follows the size of the change. All rows are read if over a quarter of the pages changed, or if the history in between has expired or is lost. A same-size update of a row larger than a page may need a scan of the tables.
+
+The SQL is one transaction that changes the first point into the second. It checks no conflicts, so use a revert on a tenant with later writes. Run it with `bilberry sql` or `sqlite3 -bail`. It turns foreign keys off, fires no trigger, copies each altered table, rebuilds a changed FTS5 index with external content, and omits the statistics of `ANALYZE`. A changed FTS5 table that is contentless or has locales is refused.
