@@ -69,12 +69,15 @@ type Spool struct {
 
 	mutex    sync.Mutex
 	segments []*segment
-	state    State
+	// state is that of the last entry, and flushedState that of the last one in a segment.
+	state, flushedState State
 	// buffer follows the last segment and partBytes of Part entries. hasOpenParts is set until their Commit.
 	buffer            []byte
 	partBytes         int64
 	hasOpenParts      bool
 	isDirectorySynced bool
+	// hasFailedFlush is set while the disk does not take the buffer.
+	hasFailedFlush bool
 	// isPublished is set while every entry is published.
 	isPublished bool
 }
@@ -96,6 +99,7 @@ func Open(files vfs.FS, directory string, budget *Budget) (*Spool, error) {
 			}
 		}
 	}
+	s.flushedState = s.state
 	return s, nil
 }
 
@@ -180,7 +184,7 @@ func (s *Spool) Reset(state State) error {
 			return err
 		}
 	}
-	s.state, s.isPublished = state, true
+	s.state, s.flushedState, s.isPublished = state, state, true
 	return s.addSegment()
 }
 
@@ -193,19 +197,44 @@ func (s *Spool) removeFirst() error {
 	return nil
 }
 
-func (s *Spool) addSegment() error {
-	added := &segment{number: 1, lastTxid: s.state.Base.Txid}
+// describeNextSegment returns the segment that would follow the last one, and its content.
+func (s *Spool) describeNextSegment() (*segment, []byte) {
+	state := s.flushedState
+	content := appendEntry(chain.AppendChecksum(segmentFormat.EncodeHeader()), Entry{Header: Header{Base: state.Base, State: state}})
+	next := &segment{number: 1, size: int64(len(content)), lastTxid: state.Base.Txid}
 	if len(s.segments) > 0 {
-		added.number = s.getLast().number + 1
+		next.number = s.getLast().number + 1
 	}
-	content := appendEntry(chain.AppendChecksum(segmentFormat.EncodeHeader()), Entry{Header: Header{Base: s.state.Base, State: s.state}})
+	return next, content
+}
+
+func (s *Spool) addSegment() error {
+	added, content := s.describeNextSegment()
 	if err := vfs.WriteFile(s.files, s.getPath(added.number), content); err != nil {
 		return err
 	}
-	added.size = int64(len(content))
 	s.segments, s.isDirectorySynced = append(s.segments, added), false
 	s.budget.usedBytes.Add(added.size)
 	return nil
+}
+
+// emptyOnlySegment turns the only segment, which is published, into the next one. It needs no free space, or spools
+// that have filled their disk could never release it. A crash between its steps costs a resync.
+func (s *Spool) emptyOnlySegment() error {
+	former := s.getLast()
+	next, content := s.describeNextSegment()
+	if err := s.useFile(former.number, os.O_WRONLY, func(file vfs.File) error {
+		_, err := file.WriteAt(content, 0)
+		return err
+	}); err != nil {
+		return err
+	}
+	if err := s.files.Rename(s.getPath(former.number), s.getPath(next.number)); err != nil {
+		return err
+	}
+	s.segments, s.isDirectorySynced = []*segment{next}, false
+	s.budget.usedBytes.Add(next.size - former.size)
+	return s.truncateLast()
 }
 
 // Append copies entry to a buffer. The writer calls Flush before the first Part of a transaction.
@@ -240,10 +269,11 @@ func (s *Spool) Flush() (hasAdded bool, _ error) {
 		return false, nil
 	}
 	last := s.getLast()
-	if err := s.useFile(last.number, os.O_WRONLY, func(file vfs.File) error {
+	err := s.useFile(last.number, os.O_WRONLY, func(file vfs.File) error {
 		_, err := file.WriteAt(s.buffer, last.size+s.partBytes)
 		return err
-	}); err != nil {
+	})
+	if s.hasFailedFlush = err != nil; s.hasFailedFlush {
 		return false, err
 	}
 	if s.partBytes, s.buffer = s.partBytes+int64(len(s.buffer)), s.buffer[:0]; s.hasOpenParts {
@@ -251,7 +281,7 @@ func (s *Spool) Flush() (hasAdded bool, _ error) {
 	}
 	s.budget.usedBytes.Add(s.partBytes)
 	last.size, last.lastTxid, last.isSynced, s.partBytes = last.size+s.partBytes, s.state.Base.Txid, false, 0
-	if last.size < segmentBytes {
+	if s.flushedState = s.state; last.size < segmentBytes {
 		return true, nil
 	}
 	return true, s.addSegment()
@@ -400,18 +430,22 @@ func (s *Spool) Release(position Position, txid chain.Txid) (Position, error) {
 	isCovered := func(candidate *segment) bool {
 		return candidate.lastTxid <= txid && !position.IsBefore(Position{candidate.number, candidate.size})
 	}
-	if isCovered(s.getLast()) && len(s.buffer) == 0 && !s.hasOpenParts && s.partBytes == 0 {
-		if s.isPublished = true; s.getLast().size > idleSegmentBytes {
-			if err := s.addSegment(); err != nil {
-				return position, err
-			}
-			position = Position{s.getLast().number, s.getLast().size}
-		}
-	}
 	for len(s.segments) > 1 && isCovered(s.segments[0]) {
 		if err := s.removeFirst(); err != nil {
 			return position, err
 		}
 	}
-	return position, nil
+	if !isCovered(s.getLast()) || s.hasOpenParts || s.partBytes > 0 || len(s.buffer) > 0 && !s.hasFailedFlush {
+		return position, nil
+	}
+	if s.isPublished = len(s.buffer) == 0; s.getLast().size <= idleSegmentBytes {
+		return position, nil
+	}
+	err := s.addSegment()
+	if err == nil {
+		err = s.removeFirst()
+	} else {
+		err = s.emptyOnlySegment()
+	}
+	return Position{s.getLast().number, s.getLast().size}, err
 }

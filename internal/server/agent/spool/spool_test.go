@@ -3,6 +3,7 @@ package spool
 import (
 	"bytes"
 	"os"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -126,4 +127,66 @@ func TestDamageBeforeTheEndIsReported(t *testing.T) {
 	require.NoError(t, err)
 	_, err = s.Read(entries[len(entries)-1].End)
 	require.ErrorIs(t, err, ErrDamaged)
+}
+
+// fullFS refuses every write that would enlarge a file while isFull is set.
+type fullFS struct {
+	vfs.FS
+	isFull bool
+}
+
+type fullFile struct {
+	vfs.File
+	files *fullFS
+}
+
+func (f *fullFS) OpenFile(path string, flag int) (vfs.File, error) {
+	if f.isFull && flag&os.O_CREATE != 0 {
+		return nil, syscall.ENOSPC
+	}
+	file, err := f.FS.OpenFile(path, flag)
+	return fullFile{file, f}, err
+}
+
+func (f fullFile) WriteAt(data []byte, offset int64) (int, error) {
+	if size, err := f.Size(); err != nil || f.files.isFull && offset+int64(len(data)) > size {
+		return 0, syscall.ENOSPC
+	}
+	return f.File.WriteAt(data, offset)
+}
+
+func TestPublishedEntriesAreReleasedOnAFullDisk(t *testing.T) {
+	for _, hasUnwrittenEntry := range []bool{false, true} {
+		files, directory, budget := &fullFS{FS: vfs.OS}, t.TempDir(), &Budget{}
+		s, err := Open(files, directory, budget)
+		require.NoError(t, err)
+		require.NoError(t, s.Reset(State{}))
+		for txid := range chain.Txid(6) {
+			addEntry(t, s, Commit, txid+1, EntryBytes)
+		}
+		_, end := readTxids(t, s)
+		var expected []chain.Txid
+		if files.isFull = true; hasUnwrittenEntry {
+			expected = append(expected, 7)
+			s.Append(Entry{Header: Header{Kind: Commit, State: State{Base: sourceapi.Base{Txid: 7}}}, Pages: []chain.PagePatch{{Page: 1, Data: []byte{7}}}})
+			_, err = s.Flush()
+			require.ErrorIs(t, err, syscall.ENOSPC)
+		}
+		end, err = s.Release(end, 6)
+		require.NoError(t, err)
+		require.Equal(t, !hasUnwrittenEntry, s.IsPublished())
+		require.Less(t, budget.GetUsedBytes(), int64(idleSegmentBytes))
+		info, err := os.Stat(s.getPath(end.Segment))
+		require.NoError(t, err)
+		require.Equal(t, budget.GetUsedBytes(), info.Size())
+		entries, err := s.Read(Position{})
+		require.NoError(t, err)
+		require.EqualValues(t, 6, entries[0].State.Base.Txid)
+
+		files.isFull = false
+		_, err = s.Flush()
+		require.NoError(t, err)
+		actual, _ := readTxids(t, openSpool(t, directory, &Budget{}))
+		require.Equal(t, expected, actual)
+	}
 }
