@@ -319,22 +319,24 @@ func (a *crashingAgent) crash() {
 // The steps are the four moments around the agent's two reports. The command is killed at each, with the agent or the owner.
 func TestCutoverSurvivesCrashAtEachStep(t *testing.T) {
 	t.Parallel()
-	for _, victim := range []string{"agent", "owner"} {
-		for index, stepName := range []string{"verified", "recorded", "fenced", "committed"} {
-			t.Run(victim+" "+stepName, func(t *testing.T) {
-				t.Parallel()
-				crashStep := []sourceapi.CutoverStep{sourceapi.StepVerify, sourceapi.StepFence}[index/2]
-				runInterruptedCutover(t, victim == "owner", func(step sourceapi.CutoverStep, isSent bool) bool {
-					return step == crashStep && isSent == (index%2 == 1)
+	stocksqlite.RunWithEach(t, func(t *testing.T, program stocksqlite.Program) {
+		for _, victim := range []string{"agent", "owner"} {
+			for index, stepName := range []string{"verified", "recorded", "fenced", "committed"} {
+				t.Run(victim+" "+stepName, func(t *testing.T) {
+					t.Parallel()
+					crashStep := []sourceapi.CutoverStep{sourceapi.StepVerify, sourceapi.StepFence}[index/2]
+					runInterruptedCutover(t, program, victim == "owner", func(step sourceapi.CutoverStep, isSent bool) bool {
+						return step == crashStep && isSent == (index%2 == 1)
+					})
 				})
-			})
+			}
 		}
-	}
+	})
 }
 
-func runInterruptedCutover(t *testing.T, killsOwner bool, isCrashStep func(sourceapi.CutoverStep, bool) bool) {
+func runInterruptedCutover(t *testing.T, program stocksqlite.Program, killsOwner bool, isCrashStep func(sourceapi.CutoverStep, bool) bool) {
 	f := startFixture(t, 3)
-	d := f.createDatabase("shop", stocksqlite.Python, 4096)
+	d := f.createDatabase("shop", program, 4096)
 	reached, released := make(chan struct{}), make(chan struct{})
 	var crash sync.Once
 	running := f.startCrashingAgent(func(a *crashingAgent, step sourceapi.CutoverStep, isSent bool) (err error) {
