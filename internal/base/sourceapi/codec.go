@@ -12,6 +12,7 @@ const codecVersion = 1
 const (
 	stagedFlag = 1 << iota
 	resyncFlag
+	verifiedFlag
 )
 
 // The least sizes of list elements, which bound what a decoder allocates.
@@ -134,9 +135,12 @@ func DecodeStagedPages(name string, body []byte) (s StagedPages, err error) {
 func (b Batch) Encode() []byte {
 	buffer := chain.AppendUvarints(appendTarget([]byte{codecVersion}, b.Session, b.Base), uint64(len(b.Transactions)))
 	for _, t := range b.Transactions {
-		flags := encodeFlag(t.IsStaged, stagedFlag) | encodeFlag(t.IsResync, resyncFlag)
+		flags := encodeFlag(t.IsStaged, stagedFlag) | encodeFlag(t.IsResync, resyncFlag) | encodeFlag(t.Verified.Time != 0, verifiedFlag)
 		buffer = chain.AppendUvarints(buffer, flags, uint64(t.PageCount), uint64(t.NotBefore), uint64(t.NotAfter))
 		buffer = appendPages(t.Checksum.Append(buffer), t.Pages)
+		if flags&verifiedFlag != 0 {
+			buffer = chain.AppendUvarints(buffer, uint64(t.Verified.Txid), uint64(t.Verified.Time))
+		}
 	}
 	return buffer
 }
@@ -151,6 +155,9 @@ func DecodeBatch(name string, body []byte) (b Batch, err error) {
 			b.Transactions[index] = Transaction{
 				IsStaged: flags&stagedFlag != 0, IsResync: flags&resyncFlag != 0, PageCount: decoder.ReadUvarint32(),
 				NotBefore: decoder.ReadTime(), NotAfter: decoder.ReadTime(), Checksum: decoder.ReadChecksum(), Pages: readPages(decoder),
+			}
+			if flags&verifiedFlag != 0 {
+				b.Transactions[index].Verified = VerifiedState{Txid: chain.Txid(decoder.ReadUvarint()), Time: decoder.ReadTime()}
 			}
 		}
 	})

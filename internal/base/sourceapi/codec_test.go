@@ -34,6 +34,9 @@ func TestBodiesRoundTripAndRefuseTruncation(t *testing.T) {
 	checkCodec(t, Batch{Session: testSession, Base: testBase, Transactions: []Transaction{
 		{PageCount: 2, Checksum: testBase.Checksum, NotBefore: 1, NotAfter: 2, IsStaged: true, Pages: testPages}, {PageCount: 1, NotAfter: 3},
 	}}, DecodeBatch)
+	checkCodec(t, Batch{Session: testSession, Base: testBase, Transactions: []Transaction{
+		{PageCount: 2, NotAfter: 9, IsResync: true, Verified: VerifiedState{Txid: 4, Time: 5}},
+	}}, DecodeBatch)
 	checkCodec(t, Heartbeat{Files: []FileReport{{Session: testSession, Base: testBase, Watermark: 8, BackupTxid: 2, IsResyncing: true}}},
 		func(_ string, body []byte) (Heartbeat, error) { return DecodeHeartbeat(body) })
 }

@@ -114,8 +114,17 @@ type Transaction struct {
 	// NotBefore is then the last time at which the file certainly had the state Base, or zero. Such a Transaction is
 	// alone in its Batch. It takes a txid only if it changes the database; every other Transaction always takes one.
 	IsResync bool
+	// Verified is set in a resync that corrects a change which bypassed the WAL at an unknown time. The states since
+	// Verified may lack that change, so the uncaptured period starts there.
+	Verified VerifiedState
 	// Pages is as in StagedPages, with patches that apply to the state before this Transaction.
 	Pages []chain.PagePatch
+}
+
+// VerifiedState says that the tenant equalled the file in every page through Time, when it was at Txid.
+type VerifiedState struct {
+	Txid chain.Txid `json:"txid"`
+	Time chain.Time `json:"time"`
 }
 
 // Batch commits transactions in order, and returns once they are durable. After an error some of them may be

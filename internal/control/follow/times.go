@@ -40,6 +40,9 @@ func planTimes(head chain.Position, closedTime, now chain.Time, transactions []s
 			if changesNothing(transaction, head) {
 				period.ToTxid = txid
 			}
+			if verified := transaction.Verified; verified.Time > 0 {
+				period.FromTxid, period.FromTime = min(period.FromTxid, verified.Txid), min(period.FromTime, verified.Time+1)
+			}
 		}
 		if width := time.Duration(period.ToTime - period.FromTime); width > sourceapi.MaxTimeInterval || transaction.IsResync && width >= 0 {
 			plan.addPeriod(period)

@@ -21,6 +21,16 @@ type binding struct {
 	TxidOffset chain.Txid `json:"txid_offset,omitzero"`
 	// FenceAttempt is the cutover for which the agent may have fenced the file. It is stored before the fence.
 	FenceAttempt string `json:"fence_attempt,omitzero"`
+	// Verified is the start of the last audit that found no difference, or the end of a later resync.
+	Verified sourceapi.VerifiedState `json:"verified,omitzero"`
+	// Unreported is set from the discovery of a change that bypassed the WAL until its resync is delivered.
+	Unreported bypassedChange `json:"unreported_change,omitzero"`
+}
+
+// bypassedChange says that the file was changed without a commit, between Verified and FoundTime.
+type bypassedChange struct {
+	Verified  sourceapi.VerifiedState `json:"verified"`
+	FoundTime chain.Time              `json:"found_time"`
 }
 
 func (f *follower) getBinding() binding {

@@ -40,7 +40,10 @@ type capture struct {
 	scan *scan
 	// isWritingFence is set while the only possible commit is the agent's own.
 	isWritingFence bool
-	busyDelay      time.Duration
+	// isAuditRequested moves the next audit to nextRequestedAuditTime.
+	isAuditRequested       bool
+	nextRequestedAuditTime time.Time
+	busyDelay              time.Duration
 }
 
 // runCapture opens the file and follows it until ctx ends or the file has to be opened again.
@@ -106,7 +109,7 @@ func (c *capture) enterIdle(isQuiet bool) (time.Duration, error) {
 	c.encoder = pageEncoder{hashes: &c.hashes}
 	c.reader.ReleaseBuffers()
 	c.spool.ReleaseBuffer()
-	return c.getAuditDelay(), nil
+	return max(c.getAuditDelay(), 0), nil
 }
 
 func ignoreRetryable(err error) error {
@@ -118,7 +121,7 @@ func ignoreRetryable(err error) error {
 
 // runStep does a bounded amount of work, and returns the delay before the next step.
 func (c *capture) runStep() (delay time.Duration, err error) {
-	delay = untilWoken
+	delay, startTime := untilWoken, time.Now()
 	if err = c.readCommits(); err == nil {
 		delay, err = c.advanceScan()
 	}
@@ -127,7 +130,8 @@ func (c *capture) runStep() (delay time.Duration, err error) {
 	}
 	switch {
 	case errors.Is(err, errSpoolFull):
-		return spoolRetryDelay, c.limitWAL(err)
+		// An attempt may have written most of a large transaction.
+		return min(max(spoolRetryDelay, 10*time.Since(startTime)), maxCallRetryDelay), c.limitWAL(err)
 	case errors.Is(err, walreader.ErrBusy):
 		c.busyDelay = min(max(2*c.busyDelay, minBusyDelay), maxBusyDelay)
 		return c.busyDelay, nil
@@ -183,7 +187,13 @@ func (c *capture) readCommit() error {
 		c.spool.Append(entry)
 		entry.FollowsStaged = true
 		return nil
-	}); err != nil {
+	}); errors.Is(err, errChangedWithoutCommit) {
+		return errors.Join(c.spool.DiscardParts(), c.resyncAfterBypassedChange(err), walreader.ErrBusy)
+	} else if err != nil {
+		if entry.FollowsStaged && errors.Is(err, errSpoolFull) {
+			err = fmt.Errorf("%w; a transaction of %d pages must fit on that disk, so enlarge it or pass --on-spool-full resync",
+				err, len(transaction.Pages))
+		}
 		return errors.Join(err, c.spool.DiscardParts())
 	}
 	if c.scan != nil {
@@ -217,9 +227,15 @@ func (c *capture) appendEntry(entry spool.Entry) (isLarge bool) {
 // flushSpool treats any failure of the disk like a full spool: the frames stay in the WAL.
 func (c *capture) flushSpool() error {
 	hasAdded, err := c.spool.Flush()
-	if hasAdded {
+	// After an error the uploader may be able to release space.
+	if hasAdded || err != nil {
 		c.uploadWake.Notify()
 	}
+	return markSpoolFull(err)
+}
+
+// markSpoolFull wraps err, an error of the spool's disk or nil.
+func markSpoolFull(err error) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", errSpoolFull, err)
 	}
@@ -272,7 +288,7 @@ func (c *capture) allowRestart() error {
 	// A resync starts again after a crash, so its pages need not be durable.
 	if !c.isScanningForResync() {
 		if err := c.spool.Sync(); err != nil {
-			return fmt.Errorf("%w: %w", errSpoolFull, err)
+			return markSpoolFull(err)
 		}
 	}
 	return c.reader.AllowRestart()

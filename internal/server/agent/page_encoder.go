@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"errors"
 	"fmt"
 
 	"bilberry.dev/bilberry/internal/base/chain"
@@ -8,6 +9,8 @@ import (
 	"bilberry.dev/bilberry/internal/server/agent/spool"
 	"bilberry.dev/bilberry/internal/sqlite/walreader"
 )
+
+var errChangedWithoutCommit = errors.New("was changed without a commit")
 
 // pageEncoder turns page images into patches, and keeps the page hashes in step.
 type pageEncoder struct {
@@ -29,10 +32,7 @@ func (e *pageEncoder) reserve(pageSize int, pageCount uint32) error {
 	if e.image == nil {
 		e.image, e.previous = make([]byte, pageSize), make([]byte, pageSize)
 	}
-	if err := e.hashes.reserve(pageCount); err != nil {
-		return fmt.Errorf("%w: %w", errSpoolFull, err)
-	}
-	return nil
+	return markSpoolFull(e.hashes.reserve(pageCount))
 }
 
 // addPage adds a patch that ignores the previous image if previous is nil.
@@ -102,6 +102,10 @@ func (e *pageEncoder) encodePage(reader *walreader.Reader, transaction *walreade
 		// A checkpoint may have replaced the previous image in the database file.
 		if chain.HashPage(page, e.previous) == previousHash {
 			previous = e.previous
+		} else if isExplained, err := reader.MayBeAheadOfCursor(); err != nil {
+			return err
+		} else if !isExplained {
+			return fmt.Errorf("page %d %w", page, errChangedWithoutCommit)
 		}
 		e.undo = append(e.undo, pageHash{page, previousHash})
 	}

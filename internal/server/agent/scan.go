@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -19,6 +20,9 @@ const (
 	maxScanBacklogBytes = 32 << 20
 	// auditChunkDelay limits a scheduled audit to about 50 MB/s.
 	auditChunkDelay = 20 * time.Millisecond
+	// After an audit, one that a closed descriptor requests waits for auditPauseFactor times its duration, and minAuditPause.
+	auditPauseFactor = 20
+	minAuditPause    = 10 * time.Second
 )
 
 var scanBuffers = sync.Pool{New: func() any { return new([scanChunkBytes]byte) }}
@@ -34,6 +38,9 @@ type scan struct {
 	// result, if not nil, receives the outcome of an audit that runs at full speed.
 	result       chan<- auditResult
 	nextReadTime time.Time
+	// start is the state at which an audit began.
+	start     sourceapi.VerifiedState
+	startTime time.Time
 }
 
 type auditResult struct {
@@ -68,7 +75,7 @@ func (c *capture) startResync(cause string) {
 		c.state.Watermark = max(c.state.Watermark, c.agent.clock.Convert(c.reader.GetWatermark()))
 	}
 	c.endScan(errScanInterrupted)
-	c.scan, c.state.Cursor = &scan{nextPage: 1}, walreader.Cursor{}
+	c.scan, c.state.Cursor, c.isAuditRequested = &scan{nextPage: 1}, walreader.Cursor{}, false
 	c.appendEntry(spool.Entry{Header: spool.Header{Kind: spool.StateOnly, Base: c.state.Base}})
 	c.updateStatus(func() { c.isResyncing = true })
 }
@@ -80,11 +87,20 @@ func (c *capture) startAudit(result chan<- auditResult) {
 		return
 	}
 	c.endScan(errScanInterrupted)
-	c.scan = &scan{nextPage: 1, differences: map[uint32]struct{}{}, result: result}
+	c.beginAudit(result)
+}
+
+func (c *capture) beginAudit(result chan<- auditResult) {
+	start := sourceapi.VerifiedState{Txid: c.convertBase(c.state.Base).Txid, Time: c.agent.clock.Convert(c.reader.GetWatermark())}
+	c.scan, c.isAuditRequested = &scan{nextPage: 1, differences: map[uint32]struct{}{}, result: result, start: start, startTime: time.Now()}, false
 }
 
 func (c *capture) getAuditDelay() time.Duration {
-	return time.Duration(c.state.ScanTime.Add(c.agent.options.AuditInterval) - c.agent.clock.Convert(time.Now()))
+	delay := time.Duration(c.state.ScanTime.Add(c.agent.options.AuditInterval) - c.agent.clock.Convert(time.Now()))
+	if c.isAuditRequested = c.reader.TakeAuditRequest() || c.isAuditRequested; c.isAuditRequested {
+		return min(delay, max(time.Until(c.nextRequestedAuditTime), 0))
+	}
+	return delay
 }
 
 // advanceScan reads one chunk. The reader has just been refreshed, and is caught up.
@@ -93,7 +109,7 @@ func (c *capture) advanceScan() (delay time.Duration, _ error) {
 		if c.getAuditDelay() > 0 {
 			return untilWoken, nil
 		}
-		c.scan = &scan{nextPage: 1, differences: map[uint32]struct{}{}}
+		c.beginAudit(nil)
 	}
 	switch isResync := c.isScanningForResync(); {
 	case c.scan.isComplete && isResync:
@@ -180,14 +196,19 @@ func (c *capture) finishResync() error {
 	entry := spool.Entry{Header: spool.Header{
 		Kind: spool.Resync, Base: c.state.Base, FollowsStaged: c.state.IsStaging, NotBefore: min(c.state.Watermark, now), NotAfter: now,
 	}}
-	if isCopy := c.state.Base == (sourceapi.Base{}); !isCopy && c.hashes.sum != c.state.Base.Checksum {
-		c.state.Base.Txid++
+	txid, isCopy := c.state.Base.Txid, c.state.Base == sourceapi.Base{}
+	if !isCopy && c.hashes.sum != c.state.Base.Checksum {
+		txid++
 	} else if !isCopy && cursor.IsFenced {
 		// A file is fenced only at a delivered state. One that differs has another tenant, or one that was recovered.
 		if err := c.adoptFence(); err != nil {
 			return err
 		}
 	}
+	if err := c.storeVerifiedState(sourceapi.VerifiedState{Txid: txid + c.getBinding().TxidOffset, Time: now}); err != nil {
+		return err
+	}
+	c.state.Base.Txid = txid
 	c.state.Base.Checksum, c.state.IsStaging, c.state.Cursor, c.state.Watermark, c.state.ScanTime = c.hashes.sum, false, cursor, now, now
 	c.appendEntry(entry)
 	c.endScan(nil)
@@ -200,12 +221,34 @@ func (c *capture) finishAudit() error {
 	maps.DeleteFunc(c.scan.differences, func(page uint32, _ struct{}) bool { return page > c.hashes.count })
 	if count := len(c.scan.differences); count > 0 {
 		err := fmt.Errorf("an audit found %d pages that were changed without a commit", count)
-		c.reader.Rescan(err.Error())
+		if err := c.resyncAfterBypassedChange(err); err != nil {
+			return err
+		}
 		c.endScan(err)
 		return nil
 	}
+	if err := c.storeVerifiedState(c.scan.start); err != nil {
+		return err
+	}
+	c.nextRequestedAuditTime = time.Now().Add(max(auditPauseFactor*time.Since(c.scan.startTime), minAuditPause))
 	c.state.ScanTime = c.agent.clock.Convert(time.Now())
 	c.appendEntry(spool.Entry{Header: spool.Header{Kind: spool.StateOnly, Base: c.state.Base}})
 	c.endScan(nil)
 	return c.flushSpool()
+}
+
+func (c *capture) storeVerifiedState(verified sourceapi.VerifiedState) error {
+	return markSpoolFull(c.updateBinding(func(next *binding) { next.Verified = verified }))
+}
+
+// resyncAfterBypassedChange starts a resync whose uncaptured period begins at the last verified state,
+// because nothing shows when the file was changed.
+func (c *capture) resyncAfterBypassedChange(cause error) error {
+	if err := c.updateBinding(func(next *binding) {
+		next.Unreported = bypassedChange{cmp.Or(next.Unreported.Verified, next.Verified), c.agent.clock.Convert(time.Now())}
+	}); err != nil {
+		return markSpoolFull(err)
+	}
+	c.reader.Rescan(cause.Error())
+	return nil
 }

@@ -259,6 +259,9 @@ func (u *uploader) sendBatch(ctx context.Context, entries []spool.Entry) (count 
 		})
 		expected = entry.State.Base
 	}
+	if first.Kind == spool.Resync && first.NotAfter > stored.Unreported.Verified.Time {
+		batch.Transactions[0].Verified = stored.Unreported.Verified
+	}
 	timeout := callTimeout
 	if first.FollowsStaged || first.Kind == spool.Resync {
 		timeout += time.Duration(int64(first.State.HashCount)*int64(stored.PageSize)/minStagedBytesPerSecond) * time.Second
@@ -274,6 +277,15 @@ func (u *uploader) sendBatch(ctx context.Context, entries []spool.Entry) (count 
 		return 0, failure.Errorf(failure.SourceDiverged, "the tenant is at txid %d after a batch that ends at %d", actual.Txid, expected.Txid)
 	}
 	u.divergedBase = nil
+	if first.Kind == spool.Resync && first.NotAfter >= stored.Unreported.FoundTime {
+		if err = u.updateBinding(func(next *binding) {
+			if next.Unreported == stored.Unreported {
+				next.Unreported = bypassedChange{}
+			}
+		}); err != nil {
+			return 0, err
+		}
+	}
 	return count, u.acceptState(state, entries[count-1].End)
 }
 

@@ -51,6 +51,9 @@ func (r *Reader) PauseWrites() (err error) {
 		return err
 	}
 	r.pause = pause
+	if err = r.forgetOwnDescriptor(); err != nil {
+		return errors.Join(err, r.ResumeWrites())
+	}
 	if pause.isExclusive, err = tryLock(pause.database, unix.F_WRLCK, exclusiveRange); err == nil && !pause.isExclusive {
 		err = r.lockLiveIndex()
 	}
@@ -162,7 +165,7 @@ func (r *Reader) writeVersion(version byte) error {
 	r.cursor.IsFenced = version == fencedVersion
 	return errors.Join(r.pause.database.Sync(), r.watcher.update(func() {
 		r.events.isModified, r.modificationCount = false, r.events.modificationCount
-		if r.explained != nil {
+		if r.events.unexplainedWriteTime = (time.Time{}); r.explained != nil {
 			r.explained.events = r.events.fileEvents
 		}
 	}))

@@ -2,6 +2,7 @@ package walreader
 
 import (
 	"errors"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -51,9 +52,7 @@ func (r *Reader) detectOverwrite(events fileEvents) error {
 	hasProgressed := state.Salt != previous.Salt || state.BackfillCount != previous.BackfillCount ||
 		state.AttemptedBackfillCount != previous.AttemptedBackfillCount
 	if isWritten && !hasProgressed && later.sessionCount == baseline.events.sessionCount {
-		r.Rescan("the database file was overwritten")
-		// The wal-index of a killed process describes the former content.
-		return errors.Join(ErrBusy, r.closeLog())
+		return r.startOverwriteResync()
 	}
 	// The writes of a checkpoint that state shows may follow events, so the baseline needs a later count.
 	if isWritten || hasProgressed || events.sessionCount != baseline.events.sessionCount {
@@ -61,6 +60,87 @@ func (r *Reader) detectOverwrite(events fileEvents) error {
 		return r.watcher.update(func() { baseline.events = r.events.fileEvents })
 	}
 	return nil
+}
+
+func (r *Reader) startOverwriteResync() error {
+	r.Rescan("the database file was overwritten")
+	// The wal-index of a killed process describes the former content.
+	return errors.Join(ErrBusy, r.closeLog())
+}
+
+// checkWrites fails with ErrBusy if the commits through the head may follow a write that was not a checkpoint's.
+func (r *Reader) checkWrites() error {
+	var events fileEvents
+	if err := r.watcher.update(func() { events = r.events.fileEvents }); err != nil {
+		return err
+	}
+	isStamped := r.stamp != Stamp{} && r.stampedCount == events.modificationCount
+	stamp, isStable := r.stamp, false
+	if !isStamped || events.descriptors.isUnidentified {
+		var err error
+		if stamp, isStable, err = readStamp(r.database); err != nil {
+			return err
+		}
+		if err = r.watcher.update(func() {
+			// A long write changes the stamp at its start, and has its event at its end.
+			if isStamped && stamp != r.stamp && r.events.descriptors.isUnidentified {
+				r.events.descriptors.hasOverlappingWrite = true
+				r.watcher.markWriteUnexplained(r.events)
+			}
+			events = r.events.fileEvents
+		}); err != nil {
+			return err
+		}
+	}
+	if err := r.detectOverwrite(events); err != nil {
+		return err
+	}
+	if err := r.identifyWriter(events.descriptors); err != nil {
+		return err
+	}
+	if r.explained == nil {
+		return nil
+	}
+	r.watcher.mutex.Lock()
+	defer r.watcher.mutex.Unlock()
+	if count := r.events.modificationCount; count == r.explained.events.modificationCount && !r.events.descriptors.isWriterUnknown() {
+		if r.events.unexplainedWriteTime = (time.Time{}); isStable && count == events.modificationCount {
+			r.stamp, r.stampedCount = stamp, count
+		}
+	}
+	return nil
+}
+
+// getUnexplainedWriteTime is safe for concurrent use.
+func (r *Reader) getUnexplainedWriteTime() time.Time {
+	r.watcher.mutex.Lock()
+	defer r.watcher.mutex.Unlock()
+	return r.events.unexplainedWriteTime
+}
+
+// limitToExplainedWrites keeps watermark before a write that may turn out to be an overwrite.
+func (r *Reader) limitToExplainedWrites(watermark time.Time) time.Time {
+	if limit := r.getUnexplainedWriteTime(); !limit.IsZero() && limit.Before(watermark) {
+		return limit
+	}
+	return watermark
+}
+
+// MayBeAheadOfCursor reports whether a write that the reader knows of can explain a page that ReadPages has just
+// returned with another content than it had at the cursor.
+func (r *Reader) MayBeAheadOfCursor() (bool, error) {
+	if r.index == nil {
+		return true, nil
+	}
+	state, isValid := r.index.readState()
+	if !isValid || state.Salt != r.cursor.Salt || state.AttemptedBackfillCount > r.cursor.Frame {
+		return true, nil
+	}
+	hasEvent := false
+	err := r.watcher.update(func() {
+		hasEvent = r.events.walEpoch != r.log.epoch || r.events.descriptors.isUnidentified || !r.events.unexplainedWriteTime.IsZero()
+	})
+	return hasEvent, err
 }
 
 func (r *Reader) isCheckpointRunning() (bool, error) {

@@ -32,7 +32,8 @@ type Cursor struct {
 	Checksum wal.Checksum
 	// IsCheckpointed is set if the database file alone has the state.
 	IsCheckpointed bool
-	// Stamp, if not zero, is that of the database file with IsCheckpointed.
+	// Stamp, if not zero, is that of the database file at a time when only checkpoints had written it.
+	// With IsCheckpointed, the file had the state at that time.
 	Stamp    Stamp
 	IsFenced bool
 }
@@ -65,6 +66,13 @@ type Reader struct {
 	modificationCount uint64
 	// explained is nil until the writes to the database file have been counted for the present WAL and wal-index.
 	explained *writeBaseline
+	// stamp is the last one that explained writes have left. stampedCount is the modificationCount at that time.
+	stamp        Stamp
+	stampedCount uint64
+	// identificationDeadline is zero unless the commits wait for identifyWriter.
+	identificationDeadline time.Time
+	// hasAttached is set once the cursor that Open got has been checked.
+	hasAttached bool
 	// discontinuity is the cause of missed commits that Refresh has not yet reported.
 	discontinuity string
 	busySince     time.Time
@@ -116,7 +124,7 @@ func (r *Reader) openDatabase() (err error) {
 	stamp, _, err := readStamp(r.database)
 	isModified := stamp != r.cursor.Stamp
 	r.cursor.Stamp = Stamp{}
-	return errors.Join(err, r.watcher.update(func() { r.events.isModified = r.events.isModified || isModified }))
+	return errors.Join(err, r.forgetOwnDescriptor(), r.watcher.update(func() { r.events.isModified = r.events.isModified || isModified }))
 }
 
 // Close releases every lock.
@@ -146,13 +154,14 @@ func (r *Reader) GetWALBytes() int64 {
 // IsCaughtUp reports whether every commit that the last Refresh found has passed Advance.
 func (r *Reader) IsCaughtUp() bool { return r.cursor.Frame >= r.head.MaxFrame }
 
-// ReadStampedCursor is GetCursor, with a Stamp if the database file has the state and is not being written.
+// ReadStampedCursor is GetCursor, with a Stamp unless the database file is being written.
 // It is zero if Refresh has a discontinuity to report.
 func (r *Reader) ReadStampedCursor() (Cursor, error) {
 	cursor := r.cursor
 	if r.discontinuity != "" {
 		return Cursor{}, nil
 	} else if !cursor.IsCheckpointed {
+		cursor.Stamp = r.stamp
 		return cursor, nil
 	}
 	stamp, isStable, err := readStamp(r.database)
@@ -160,7 +169,8 @@ func (r *Reader) ReadStampedCursor() (Cursor, error) {
 		return cursor, err
 	}
 	err = r.watcher.update(func() {
-		if r.timeline.isSettled && !r.events.isPending.Load() && (r.index == nil || r.events.modificationCount == r.modificationCount) {
+		if r.timeline.isSettled && !r.events.isPending.Load() && r.events.unexplainedWriteTime.IsZero() &&
+			(r.index == nil || r.events.modificationCount == r.modificationCount) {
 			cursor.Stamp = stamp
 		}
 	})

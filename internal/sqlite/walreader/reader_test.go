@@ -48,7 +48,8 @@ func (r *replica) open(cursor Cursor) {
 // reopen calls whileClosed between two Readers.
 func (r *replica) reopen(whileClosed func()) {
 	cursor := r.GetCursor()
-	for deadline := time.Now().Add(time.Minute); cursor.IsCheckpointed && cursor.Stamp == (Stamp{}); time.Sleep(StampGranularity) {
+	for deadline := time.Now().Add(time.Minute); cursor.Stamp == (Stamp{}); time.Sleep(StampGranularity) {
+		r.requireCommits()
 		var err error
 		cursor, err = r.ReadStampedCursor()
 		require.NoError(r.t, err)

@@ -24,7 +24,14 @@ const (
 // it returns the cause and moves the cursor to the present. The caller then scans every page with ReadPages,
 // applies the transactions that follow, and calls EndResync.
 func (r *Reader) Refresh() (discontinuity string, err error) {
+	// The writes are checked after the head is read, so that none can precede a commit of it unnoticed.
 	if err = r.refreshHead(); err == nil {
+		err = r.checkWrites()
+	}
+	if errors.Is(err, errUnidentifiedWriter) {
+		r.busySince = time.Time{}
+		return "", err
+	} else if err == nil {
 		r.busySince = time.Time{}
 		discontinuity, r.discontinuity = r.discontinuity, ""
 		return discontinuity, nil
@@ -127,6 +134,11 @@ func (r *Reader) attach(events fileEvents) (err error) {
 			return err
 		}
 		r.log = &logFile{file: file, pageSize: r.pageSize, epoch: events.walEpoch}
+		if err = r.watcher.watchWAL(r.events, true); errors.Is(err, fs.ErrNotExist) {
+			return errors.Join(ErrBusy, r.closeLog())
+		} else if err != nil {
+			return err
+		}
 	}
 	var head wal.IndexHeader
 	if r.log != nil {
@@ -153,7 +165,7 @@ func (r *Reader) attach(events fileEvents) (err error) {
 	if err = r.moveHead(head, func() (bool, error) { return !isModified, nil }); err != nil {
 		return errors.Join(err, r.closeIndex(), r.watcher.update(func() { r.events.isModified = r.events.isModified || isModified }))
 	}
-	r.explained = &writeBaseline{events: events, state: state}
+	r.explained, r.hasAttached = &writeBaseline{events: events, state: state}, true
 	return nil
 }
 
@@ -173,7 +185,7 @@ func (r *Reader) readFirstHead() (wal.IndexHeader, error) {
 		return wal.IndexHeader{}, ErrBusy
 	}
 	if index == nil {
-		if err = r.watcher.watchWAL(r.events, true); errors.Is(err, fs.ErrNotExist) {
+		if err = r.watcher.watchWALWrites(r.events, true); errors.Is(err, fs.ErrNotExist) {
 			return wal.IndexHeader{}, ErrBusy
 		}
 		// A connection takes its lock before it opens the WAL, so either this test or the watch detects it.
@@ -192,7 +204,7 @@ func (r *Reader) readFirstHead() (wal.IndexHeader, error) {
 	if watchErr := r.watcher.watchIndex(r.events, true); !errors.Is(watchErr, fs.ErrNotExist) {
 		err = errors.Join(err, watchErr)
 	}
-	if err = errors.Join(err, headErr, r.watcher.watchWAL(r.events, false)); err != nil {
+	if err = errors.Join(err, headErr, r.watcher.watchWALWrites(r.events, false)); err != nil {
 		return head, errors.Join(err, r.closeIndex())
 	}
 	return head, nil
@@ -316,6 +328,9 @@ func (r *Reader) moveHead(head wal.IndexHeader, isAdjacent func() (bool, error))
 	if head.MaxFrame == 0 && r.index.blocksCheckpoints {
 		return r.index.allowRestart()
 	}
+	if !r.identificationDeadline.IsZero() {
+		return nil
+	}
 	_, err := r.index.setCheckpointsBlocked(false)
 	return err
 }
@@ -332,7 +347,13 @@ func (r *Reader) findDiscontinuity(head wal.IndexHeader, isAdjacent func() (bool
 			return "", err
 		} else if !isIntact {
 			return "the WAL has lost commits, as after a power failure", nil
-		} else if r.lastFrames == nil {
+		}
+		if !r.hasAttached {
+			if isUnchanged, err := isAdjacent(); err != nil || !isUnchanged {
+				return "the database file was written while the agent was not following it", err
+			}
+		}
+		if r.lastFrames == nil {
 			return "", r.loadFrames(head, cursor.Frame)
 		}
 		return "", nil
@@ -379,16 +400,27 @@ func (r *Reader) checkTruncation(head wal.IndexHeader) error {
 // Rescan makes the next Refresh report a discontinuity with cause.
 func (r *Reader) Rescan(cause string) {
 	r.discontinuity = cause
-	r.timeline.update(r.timeline.holdWatermarkLocked)
+	r.holdWatermark()
 }
 
-func (t *timeline) holdWatermarkLocked() {
-	t.heldWatermark, t.isResyncing = t.getWatermarkLocked(), true
+// holdWatermark keeps the watermark where it is until EndResync.
+func (r *Reader) holdWatermark() {
+	var watermark time.Time
+	r.timeline.update(func() {
+		r.timeline.heldWatermark, r.timeline.isResyncing = r.timeline.getWatermarkLocked(), true
+		watermark = r.timeline.heldWatermark
+	})
+	watermark = r.limitToExplainedWrites(watermark)
+	r.timeline.update(func() { r.timeline.heldWatermark = watermark })
 }
 
 // skipToHead gives up the commits through head.
 func (r *Reader) skipToHead(head wal.IndexHeader) error {
-	r.timeline.update(r.timeline.holdWatermarkLocked)
+	r.holdWatermark()
+	// The scan that follows sees what a closed descriptor has written.
+	if err := r.watcher.update(func() { r.events.descriptors.hasForeignClose, r.events.descriptors.needsAudit = false, false }); err != nil {
+		return err
+	}
 	if lockType, err := r.getConnectionLock(); err != nil {
 		return err
 	} else if lockType == unix.F_WRLCK {

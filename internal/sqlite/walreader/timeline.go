@@ -165,6 +165,10 @@ func (r *Reader) Poll(start time.Time) Activity {
 func (r *Reader) GetWatermark() time.Time {
 	readTime := r.watcher.getReadTime()
 	r.verifyPath(0)
+	return r.limitToExplainedWrites(r.pollWatermark(readTime))
+}
+
+func (r *Reader) pollWatermark(readTime time.Time) time.Time {
 	r.timeline.mutex.Lock()
 	defer r.timeline.mutex.Unlock()
 	// The poll also finds the commit of an exclusive connection, whose write lock SuspendPolling cannot see.
@@ -180,13 +184,13 @@ func (r *Reader) GetWatermark() time.Time {
 
 // SuspendPolling makes the next write to the files call wake, and reports whether Poll is unnecessary until the next Refresh.
 func (r *Reader) SuspendPolling() (isSuspended bool, err error) {
-	if !r.timeline.isSettled || !r.IsCaughtUp() {
+	if !r.timeline.isSettled || !r.IsCaughtUp() || !r.getUnexplainedWriteTime().IsZero() {
 		return false, nil
 	}
 	isIdle := true
 	if r.index != nil {
-		if r.watcher.watchWAL(r.events, true) != nil {
-			return false, nil // The WAL is unlinked, or the watches are used up.
+		if r.watcher.watchWALWrites(r.events, true) != nil {
+			return false, nil // The WAL is unlinked.
 		}
 		// A writer holds this lock from before it writes a frame until it has committed it.
 		var lockType int16
@@ -201,7 +205,7 @@ func (r *Reader) SuspendPolling() (isSuspended bool, err error) {
 		r.timeline.isSuspended = isIdle
 	})
 	if !isIdle {
-		err = errors.Join(err, r.watcher.watchWAL(r.events, false))
+		err = errors.Join(err, r.watcher.watchWALWrites(r.events, false))
 	}
 	return isIdle, err
 }
@@ -220,6 +224,6 @@ func (r *Reader) resumePollingLocked() {
 		r.timeline.pollTime = quietTime
 	}
 	if r.index != nil {
-		r.watcher.removeWatch(&r.events.walWatch)
+		_ = r.watcher.watchWALWritesLocked(r.events, false) // Only a start can fail.
 	}
 }

@@ -30,6 +30,7 @@ func (r *Reader) ReadTransaction() (*Transaction, error) {
 	clear(next.frames)
 	next.Cursor = r.cursor
 	cursor := &next.Cursor
+	cursor.Stamp = r.stamp
 	for cursor.PageCount, cursor.IsCheckpointed = 0, false; cursor.PageCount == 0; {
 		if cursor.Frame++; cursor.Frame > r.head.MaxFrame {
 			return nil, ErrBusy
@@ -72,7 +73,8 @@ func (r *Reader) ReadNewPage(transaction *Transaction, page uint32, image []byte
 // Advance moves the cursor past transaction, which the caller has stored.
 func (r *Reader) Advance(transaction *Transaction) {
 	maps.Copy(r.lastFrames, transaction.frames)
-	if r.cursor = transaction.Cursor; r.IsCaughtUp() {
+	r.cursor = transaction.Cursor
+	if r.cursor.Stamp = (Stamp{}); r.IsCaughtUp() {
 		r.timeline.dropThrough(r.head)
 	}
 }

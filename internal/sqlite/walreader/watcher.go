@@ -24,6 +24,7 @@ const (
 
 	appearanceMask = unix.IN_CREATE | unix.IN_MOVED_TO
 	directoryMask  = appearanceMask | unix.IN_DELETE | unix.IN_MOVED_FROM | unix.IN_MOVE_SELF | unix.IN_ONLYDIR
+	descriptorMask = unix.IN_OPEN | unix.IN_CLOSE
 )
 
 // fileEvents summarises the inotify events of one database.
@@ -38,7 +39,8 @@ type fileEvents struct {
 	// isModified is set by a write to the database file while no lock protected the frames behind it.
 	isModified bool
 	// isReplaced is set once the database's name has been removed or bound again, or events were lost.
-	isReplaced bool
+	isReplaced  bool
+	descriptors descriptorEvents
 }
 
 // subscription receives the events of one database. The Watcher's mutex guards it.
@@ -46,8 +48,9 @@ type subscription struct {
 	fileEvents
 	path                          string
 	directoryWatch, databaseWatch int32
-	// walWatch is 0 unless writes to the WAL are watched, which they are while it is not polled.
-	walWatch int32
+	// walWatch is 0 unless the WAL is open. Writes to it are watched while it is not polled.
+	walWatch         int32
+	watchesWALWrites bool
 	// indexWatch is 0 unless the wal-index is mapped.
 	indexWatch int32
 	// expectsCheckpoints is set while the reader's locks protect the current WAL.
@@ -56,7 +59,9 @@ type subscription struct {
 	isPending atomic.Bool
 	// quietTime precedes the event that has set isPending.
 	quietTime time.Time
-	wake      func()
+	// unexplainedWriteTime precedes every write to the database file that is not known to be a checkpoint's, or is zero.
+	unexplainedWriteTime time.Time
+	wake                 func()
 }
 
 type directoryEntry struct {
@@ -149,7 +154,7 @@ func (w *Watcher) subscribe(path string, wake func()) (_ *subscription, err erro
 	if err = w.readEventsLocked(); err != nil {
 		return nil, err
 	}
-	if added.databaseWatch, err = w.addWatch(path, unix.IN_MODIFY); err != nil {
+	if added.databaseWatch, err = w.addWatch(path, unix.IN_MODIFY|descriptorMask); err != nil {
 		return nil, err
 	}
 	if other := w.byWatch[added.databaseWatch]; other != nil {
@@ -181,9 +186,40 @@ func (w *Watcher) update(change func()) error {
 	return err
 }
 
-// watchWAL starts or stops the events for writes to the WAL of target.
+// watchWAL starts or stops the events for opens and closes of the WAL of target.
 func (w *Watcher) watchWAL(target *subscription, isWatched bool) error {
-	return w.watchSidecar(target, &target.walWatch, walSuffix, unix.IN_MODIFY|unix.IN_OPEN, isWatched)
+	err := w.watchSidecar(target, &target.walWatch, walSuffix, descriptorMask, isWatched)
+	return errors.Join(err, w.update(func() {
+		// A connection may have opened the WAL before the watch. Only a write after the next attach needs an explanation.
+		if target.watchesWALWrites = false; isWatched {
+			target.descriptors.forgetUnidentified()
+		}
+	}))
+}
+
+// watchWALWrites starts or stops the events for writes to the WAL of target. Only a start can fail.
+func (w *Watcher) watchWALWrites(target *subscription, isWatched bool) (err error) {
+	readErr := w.update(func() { err = w.watchWALWritesLocked(target, isWatched) })
+	return errors.Join(readErr, err)
+}
+
+func (w *Watcher) watchWALWritesLocked(target *subscription, isWatched bool) error {
+	if !isWatched && !target.watchesWALWrites {
+		return nil
+	}
+	mask := uint32(descriptorMask)
+	if isWatched {
+		mask |= unix.IN_MODIFY
+	}
+	watch, err := w.addWatch(target.path+walSuffix, mask)
+	if err == nil && watch != target.walWatch {
+		w.removeWatch(&watch)
+		err = fs.ErrNotExist // The name is that of a later WAL.
+	}
+	if target.watchesWALWrites = isWatched && err == nil; !isWatched {
+		return nil
+	}
+	return err
 }
 
 // watchIndex starts or stops the events for resets of the wal-index of target. A store to mapped memory raises none.
@@ -241,19 +277,47 @@ func (w *Watcher) deliverEvent(watch int32, mask uint32, name string) {
 			target.sessionCount++
 		}
 	case target != nil && watch == target.walWatch:
-		if target.indexWatch == 0 && mask&unix.IN_OPEN != 0 {
-			target.sessionCount++
-		}
-		w.setPending(target)
-	case target != nil && mask&unix.IN_MODIFY != 0:
-		target.modificationCount++
-		if target.isModified = target.isModified || !target.expectsCheckpoints; !target.expectsCheckpoints || target.walWatch != 0 {
-			w.setPending(target)
-		}
+		w.deliverWALEvent(target, mask)
+	case target != nil && mask&(unix.IN_MODIFY|descriptorMask) != 0:
+		w.deliverDatabaseEvent(target, mask)
 	case name != "":
 		w.deliverNameEvent(watch, mask&appearanceMask != 0, name)
 	case mask&(unix.IN_MOVE_SELF|unix.IN_IGNORED) != 0:
 		w.deliverDirectoryLoss(watch)
+	}
+}
+
+func (w *Watcher) deliverWALEvent(target *subscription, mask uint32) {
+	if mask&descriptorMask != 0 {
+		target.descriptors.recordWALEvent(mask&unix.IN_OPEN != 0)
+	}
+	if !target.watchesWALWrites || mask&unix.IN_CLOSE != 0 {
+		return
+	}
+	if target.indexWatch == 0 && mask&unix.IN_OPEN != 0 {
+		target.sessionCount++
+	}
+	w.setPending(target)
+}
+
+func (w *Watcher) deliverDatabaseEvent(target *subscription, mask uint32) {
+	neededAudit := target.descriptors.needsAudit
+	if target.descriptors.recordDatabaseEvent(mask); target.descriptors.needsAudit && !neededAudit {
+		target.wake()
+	}
+	if mask&unix.IN_MODIFY == 0 {
+		return
+	}
+	target.modificationCount++
+	w.markWriteUnexplained(target)
+	if target.isModified = target.isModified || !target.expectsCheckpoints; !target.expectsCheckpoints || target.watchesWALWrites {
+		w.setPending(target)
+	}
+}
+
+func (w *Watcher) markWriteUnexplained(target *subscription) {
+	if target.unexplainedWriteTime.IsZero() {
+		target.unexplainedWriteTime = w.getReadTime()
 	}
 }
 
@@ -277,6 +341,7 @@ func (w *Watcher) deliverNameEvent(watch int32, hasAppeared bool, name string) {
 	if base, isWAL := strings.CutSuffix(name, walSuffix); isWAL {
 		if target := w.byName[directoryEntry{watch, base}]; target != nil {
 			target.walEpoch++
+			target.descriptors.recordWALEvent(hasAppeared)
 			target.hasWAL, target.expectsCheckpoints = hasAppeared, false
 			w.setPending(target)
 		} else {
