@@ -56,6 +56,10 @@ func (r *Reader) detectOverwrite(events fileEvents) error {
 	}
 	// The writes of a checkpoint that state shows may follow events, so the baseline needs a later count.
 	if isWritten || hasProgressed || events.sessionCount != baseline.events.sessionCount {
+		// A running one may write more and then be killed, which leaves no further progress.
+		if isRunning, err := r.isCheckpointRunning(); err != nil || isRunning {
+			return err
+		}
 		baseline.state = state
 		return r.watcher.update(func() { baseline.events = r.events.fileEvents })
 	}

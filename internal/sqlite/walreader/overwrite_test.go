@@ -1,6 +1,7 @@
 package walreader
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"bilberry.dev/bilberry/internal/format/wal"
 	"bilberry.dev/bilberry/internal/testsupport/stocksqlite"
 )
 
@@ -64,6 +66,31 @@ func TestRepeatedCheckpointAfterRecoveryIsNoOverwrite(t *testing.T) {
 		stocksqlite.Open(t, stocksqlite.Shell, r.path, ".filectrl persist_wal 1\nSELECT * FROM counter").Close()
 		r.requireCommits()
 	}
+}
+
+func TestKilledCheckpointIsNoOverwrite(t *testing.T) {
+	r, writer := newReplica(t, stocksqlite.Python, 4096)
+	r.requireCommits(commit(writer, increment))
+	// These are the steps of a checkpoint, through a descriptor that is followed by one of the WAL.
+	var files [3]*os.File
+	for index, suffix := range []string{"", walSuffix, indexSuffix} {
+		var err error
+		files[index], err = os.OpenFile(r.path+suffix, os.O_RDWR, 0)
+		require.NoError(t, err)
+		defer files[index].Close()
+	}
+	database, index := files[0], files[2]
+	isLocked, err := tryLock(index, unix.F_WRLCK, checkpointRange)
+	require.True(t, isLocked, err)
+	mapping, err := unix.Mmap(int(index.Fd()), 0, wal.IndexPrefixSize, unix.PROT_WRITE, unix.MAP_SHARED)
+	require.NoError(t, err)
+	const attemptedBackfillOffset = 128
+	binary.NativeEndian.PutUint32(mapping[attemptedBackfillOffset:], r.head.MaxFrame)
+	require.NoError(t, unix.Munmap(mapping))
+	r.requireCommits()
+	_, err = database.WriteAt(r.image[:4096], 0)
+	require.NoError(t, errors.Join(err, unlock(index, checkpointRange)))
+	r.requireCommits()
 }
 
 // prepareOverwrite returns a replica with a commit that is not checkpointed, and the path of a closed database
