@@ -58,6 +58,7 @@ func openStoredDatabase(command *cobra.Command, name string, point chain.Point) 
 		QueryTimeout: cmp.Or(timeout, localTimeout), TransactionTimeout: localTimeout,
 		MemoryBytes: localHeapBytes, MaxTempBytes: localTempBytes,
 	}}
+	options.IsCaptured = current.IsCapturedTxid
 	options.RefusesDoubleQuotedStrings = func() bool { return current.RefusesDoubleQuotedStringsAt(pages.Position().Txid) }
 	return &localDatabase{
 		Database: pastsql.Open(pages, options, context.Context.Err),

@@ -184,6 +184,11 @@ func (t *Tenant) withImporter(ctx context.Context, check func(importer.Options) 
 	return check(importer.Options{FS: t.newScratchFS(), MemoryBytes: heapBytes})
 }
 
+// isUncheckedCapture reports whether an application has written the state at txid, and no cutover has checked it.
+func (t *Tenant) isUncheckedCapture(txid chain.Txid) bool {
+	return t.getBackup().Manifest().IsCapturedTxid(txid + 1) // A cutover checks the last one.
+}
+
 // resolveWritablePoint is resolvePoint for a state that is about to become writable. Unlike an
 // import's, a captured state may use what this service lacks, or have indexes with which it disagrees.
 func (t *Tenant) resolveWritablePoint(ctx context.Context, point chain.Point) (chain.Position, error) {

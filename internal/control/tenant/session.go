@@ -50,6 +50,7 @@ func (t *Tenant) newEngineOptions() engine.Options {
 		Scheduler:                  t.host.Scheduler,
 		HeapBudget:                 t.host.heapBudget,
 		RefusesDoubleQuotedStrings: func() bool { return !t.getBackup().Manifest().AllowsDoubleQuotedStrings() },
+		IsCaptured:                 t.isUncheckedCapture,
 		AllowsNewFunctions:         t.host.isUpgraded,
 		WritesSummaries:            t.host.isUpgraded,
 		AdmitCommit:                t.admitCommit,

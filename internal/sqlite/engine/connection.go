@@ -47,6 +47,7 @@ type connection struct {
 	refusesDoubleQuotedStrings bool
 	math                       mathState
 	rows                       rowCounter
+	capturedSchema             *capturedSchema // nil until a statement needs it
 
 	hasOutdatedStatements   bool  // the schema has changed since statements was filled
 	mayDeferForeignKeys     bool  // defer_foreign_keys may be on, or was in the current transaction

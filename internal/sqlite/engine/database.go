@@ -86,6 +86,8 @@ type Options struct {
 	RefusesDoubleQuotedStrings func() bool
 	// AllowsNewFunctions, if not nil, is false while the next owner may lack RoundedMath and the extension functions.
 	AllowsNewFunctions func() bool
+	// IsCaptured, if not nil, reports whether another SQLite library has written the state at txid, and nothing has checked it.
+	IsCaptured func(txid chain.Txid) bool
 	// WritesSummaries, if not nil, reports whether a commit may have a chain.Summary.
 	WritesSummaries func() bool
 	// PendingRewrites, if not nil, receives the rows of the transactions that take no txid. It may outlive the Database.
@@ -126,6 +128,7 @@ type Database struct {
 	isMigratingMath   atomic.Bool
 	speculator        speculator
 	legacyIndexes     legacyIndexChecker
+	capturedChecks    capturedTableChecks
 
 	// writerSlot is a FIFO semaphore in front of the store's write lock. It is
 	// held until the writer's connection is back in the pool, so that the next

@@ -131,7 +131,7 @@ func (e *execution) execute(ctx context.Context) error {
 	if err := e.lockIfWrite(ctx); err != nil {
 		return err
 	}
-	if err := e.guardLegacyIndexes(ctx); err != nil {
+	if err := e.guardIndexes(ctx); err != nil {
 		return err
 	}
 	if err := e.applyForeignKeyRules(); err != nil {

@@ -64,7 +64,7 @@ func (c *connection) readHeader() (cachedHeader, error) {
 // resetSchema drops the cached schema and disconnects the virtual tables. The transaction
 // must not have written to the main database. The current statement compiles itself again.
 func (c *connection) resetSchema() error {
-	c.hasOutdatedStatements, c.math.isSchemaKnown = true, false
+	c.hasOutdatedStatements, c.math.isSchemaKnown, c.capturedSchema = true, false, nil
 	if c.sqlite.TxnState("") == sqlite3.TXN_WRITE {
 		// A savepoint makes a temporary FTS5 table write the terms that it holds in memory.
 		if err := c.executeInternal("SAVEPOINT flush; RELEASE flush"); err != nil {

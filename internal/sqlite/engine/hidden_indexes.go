@@ -60,6 +60,11 @@ func (c *connection) hideComputedIndexes() error {
 	if err != nil {
 		return err
 	}
+	return c.hideIndexes(tables)
+}
+
+// hideIndexes takes the indexes by the folded name of their table. The schema is loaded.
+func (c *connection) hideIndexes(tables map[string][]string) error {
 	c.math.hasHiddenIndexes, c.isRetired = true, true // SQLite never frees an unlinked index.
 	heap := sqliteHeap(*c.files.watchdog.heap)
 	schema := heap.readPointer(heap.readPointer(uint32(getHandle(c.sqlite))+databasesField) + schemaField)
@@ -75,7 +80,7 @@ func (c *connection) hideComputedIndexes() error {
 	}
 	// A change of this option makes each prepared statement compile itself again.
 	_, _ = c.sqlite.Config(sqlite3.DBCONFIG_ENABLE_QPSG, true)
-	_, err = c.sqlite.Config(sqlite3.DBCONFIG_ENABLE_QPSG, false)
+	_, err := c.sqlite.Config(sqlite3.DBCONFIG_ENABLE_QPSG, false)
 	return err
 }
 

@@ -94,6 +94,11 @@ func (c *connection) verifyMathIndexes() (bool, error) {
 	if err != nil {
 		return false, err
 	}
+	return c.verifyIndexes(tables)
+}
+
+// verifyIndexes checks tables, whose names are folded.
+func (c *connection) verifyIndexes(tables map[string][]string) (bool, error) {
 	for table := range tables {
 		rows, err := c.queryInternal("PRAGMA main.integrity_check(" + sqlite3.Quote(table) + ")")
 		if err != nil || rows[0][0] != "ok" {
@@ -158,16 +163,28 @@ func (e *execution) inspectBytecode() error {
 	if err != nil {
 		return err
 	}
-	sql := skipSeparators(e.statement.SQL[:len(e.statement.SQL)-len(e.tail)])
-	err = c.visitRows("EXPLAIN "+sql, func(instruction []string) error {
+	isOpened, err := e.listOpenedRootPages()
+	for rootPage := range isOpened {
+		statement.usesMathTable = statement.usesMathTable || isMathTree[rootPage]
+	}
+	statement.isBytecodeInspected = err == nil
+	return err
+}
+
+func (e *execution) getStatementText() string {
+	return skipSeparators(e.statement.SQL[:len(e.statement.SQL)-len(e.tail)])
+}
+
+// listOpenedRootPages returns the b-trees of the main database that the current statement reads.
+func (e *execution) listOpenedRootPages() (map[string]bool, error) {
+	isOpened := map[string]bool{}
+	return isOpened, e.session.connection.visitRows("EXPLAIN "+e.getStatementText(), func(instruction []string) error {
 		opcode, rootPage, isMain := instruction[1], instruction[3], instruction[4] == "0"
-		if (opcode == "OpenRead" || opcode == "ReopenIdx") && isMain && isMathTree[rootPage] {
-			statement.usesMathTable = true
+		if (opcode == "OpenRead" || opcode == "ReopenIdx") && isMain {
+			isOpened[rootPage] = true
 		}
 		return nil
 	})
-	statement.isBytecodeInspected = err == nil
-	return err
 }
 
 // guardLegacyIndexes precedes the run of the current statement, which holds the write lock if it needs that.

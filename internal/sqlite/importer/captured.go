@@ -29,12 +29,6 @@ func CheckPages(ctx context.Context, pages chain.PageSource, directory string, o
 	})
 }
 
-// collatedIndexesQuery lists the indexes whose order depends on a collation. Applications replace NOCASE to compare Unicode.
-const collatedIndexesQuery = `
-	SELECT i.name FROM main.sqlite_schema t, builtin.pragma_index_list(t.name, 'main') i,
-		builtin.pragma_index_xinfo(i.name, 'main') k
-	WHERE t.type = 'table' AND t.rootpage > 0 AND k.key AND k.coll <> 'BINARY' COLLATE NOCASE`
-
 // CheckDialect is the part of CheckPages that depends on the library. It reads only
 // the schema, unless that has an index whose content depends on an expression or a collation.
 func CheckDialect(ctx context.Context, pages chain.PageSource, directory string, options Options) error {
@@ -47,7 +41,7 @@ func CheckDialect(ctx context.Context, pages chain.PageSource, directory string,
 		if _, err := checkFeatures(c, objects); err != nil {
 			return err
 		}
-		if indexes, err := c.queryColumn(engine.ComputedIndexesQuery + " UNION " + collatedIndexesQuery); err != nil {
+		if indexes, err := c.queryColumn(engine.ComputedIndexesQuery + " UNION " + engine.CollatedIndexesQuery); err != nil {
 			return newDamageError(err)
 		} else if len(indexes) == 0 {
 			return nil

@@ -107,12 +107,34 @@ func Open(ctx context.Context, from, to chain.PageSource, options Options) (_ *D
 	if err := d.matchSchemas(); err != nil {
 		return nil, err
 	}
+	if err := d.checkCapturedKeys(ctx); err != nil {
+		return nil, err
+	}
 	if candidates != nil {
 		if d.dirty, err = d.findDirtyPages(ctx, candidates); err != nil {
 			return nil, err
 		}
 	}
 	return d, nil
+}
+
+// checkCapturedKeys refuses a table that an application has ordered by another collation than the one of that name here.
+func (d *Diff) checkCapturedKeys(ctx context.Context) error {
+	isCollated := func(column KeyColumn) bool { return column.Collation != "BINARY" }
+	for side, current := range d.states {
+		if isCaptured := d.options.Engine.IsCaptured; isCaptured == nil || !isCaptured(current.getPosition().Txid) {
+			continue
+		}
+		for _, pair := range d.tables {
+			if table := pair.getSide(side); table != nil && slices.ContainsFunc(table.Key, isCollated) {
+				// The engine checks the order before it opens the table.
+				if _, err := current.queryRows(ctx, "SELECT 1 FROM main."+QuoteIdentifier(table.Name)+" LIMIT 1"); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
 }
 
 // Close ends the SQL connections of d.
