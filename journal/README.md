@@ -119,6 +119,7 @@ Reviews and runs: [Review of the store, clock and start-up code](review-store.md
 - [Damage to the history does not hold the position](history-scrub.md)
 - [Verify on a saturated machine](verify-queueing.md)
 - [Capturing the WAL of stock SQLite](wal-capture.md)
+- [Telling an overwrite from a checkpoint](attributing-writes.md)
 - [Followed tenants: time, the initial copy and the cutover](followed-tenants.md)
 - [The agent beside Litestream](agent-benchmark.md)
 - [What other tools' failures mean for this design](other-tools-failures.md)

@@ -6,7 +6,7 @@
 
 **Cause:** While a wal-index was mapped, every write to the database file counted as a checkpoint.
 
-**Fix:** A write needs an explanation: a checkpoint's lock, progress in the wal-index, or a recovery. Otherwise it starts a resync, which reads checkpointed pages from the database file. A write that coincides with a checkpoint is still left to the audit.
+**Fix:** A write needs an explanation: a checkpoint's lock, progress in the wal-index, or a recovery. Otherwise it starts a resync, which reads checkpointed pages from the database file. A write that coincides with a checkpoint is [t213](t213-overwrite-beside-a-checkpoint.md).
 
 **Cost:** One more inotify watch for each open database.
 

@@ -1,0 +1,33 @@
+# Telling an overwrite from a checkpoint
+
+## Problem
+
+The agent reads commits from the WAL, and assumes that only checkpoints write the database file. inotify says that the file was written, but not by whom or where, and merges consecutive events. So a `cp` beside a checkpoint went unnoticed ([t213](bugs/t213-overwrite-beside-a-checkpoint.md)).
+
+## Options
+
+| Option | Result |
+|-|-|
+| Hash the file after each checkpoint | The only proof by content. A busy file has two checkpoints a second, so 10 GB would need 20 GB/s. |
+| fanotify, or `/proc/*/fd` | Another user's process is visible only with privileges that the agent should not have. |
+| Count a checkpoint's writes, which reads of the WAL would keep from merging | Two events for each page. One large checkpoint overflows the queue of 16,384. Not built. |
+| Scan after every close, and hold the commits meanwhile | An application with a connection for each request would be scanned without end. Not built. |
+| Count opens of the file against opens of the WAL | Merged events make the count drift. Six processes with 5,500 connections a second had 53 needless resyncs in 40 s. |
+| **The order of opens, writes and closes, without a count** | Chosen. No resync in 226,450 commits, at 190 to 5,100 connections a second from 2 to 6 processes. |
+
+## The guards
+
+1. A write between an open and the next open of the WAL holds commits for up to 0.5 s, with checkpoints blocked. Another write, or a close, then starts a resync. Neither commits nor the watermark have passed the write.
+2. A restarted agent requires the size and ctime that it stored with its cursor.
+3. A close that does not follow one of the WAL requests an audit, which may take a twentieth of the time. That covers old descriptors, and interleaved connections, whose events prove nothing.
+4. A patch reads the page's previous image anyway. One that has the wrong hash, with no checkpoint ahead of the cursor, is a change.
+
+The last two find a change after commits were published, so the period that they list starts at the last complete comparison. Its txids stay restorable: they hold what the application committed, and after damage to the file they are the good copy.
+
+`dd` changed one page 80 times beside writers that checkpointed every 5 and every 100 frames, and that copied the page's value into each of 101,304 commits. Each change got one period, and the txids on both sides of each agreed with the writer.
+
+## What remains
+
+A store to a mapping, or a write below the file system, raises no event. A write in a checkpoint's milliseconds, through a descriptor that cannot be told from a connection's, raises the same events as the checkpoint alone. Only reading every page separates such histories, hence assumption A6 of the [guarantees](../docs/use/guarantees.md#assumptions).
+
+A connection that is opened, overlaps a checkpoint, and is closed without a statement looks like `dd`, and costs a resync.

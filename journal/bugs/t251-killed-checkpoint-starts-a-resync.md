@@ -1,0 +1,13 @@
+# t251. A killed checkpoint starts a needless resync
+
+**Found by:** `TestCaptureMatchesEveryCommit`, once, on a busy machine.
+
+**Symptom:** A period of 15 ms was listed as uncaptured, with the cause "the database file was overwritten". No commit was missing.
+
+**Cause:** The agent had read the checkpoint's start in the wal-index before its first write. The process was then killed, so no further progress explained its writes.
+
+**Fix:** The progress of a checkpoint is used up only once it has ended.
+
+**Cost:** One more test of a lock for each checkpoint.
+
+**Test:** `TestKilledCheckpointIsNoOverwrite` in `sqlite/walreader`.
