@@ -1,12 +1,12 @@
 # t251. A killed checkpoint starts a needless resync
 
-**Found by:** `TestCaptureMatchesEveryCommit`, once, on a busy machine.
+**Found by:** `TestCaptureMatchesEveryCommit`, twice, on a busy machine.
 
-**Symptom:** A period of 15 ms was listed as uncaptured, with the cause "the database file was overwritten". No commit was missing.
+**Symptom:** A short period was listed as uncaptured, with the cause "the database file was overwritten". No commit was missing.
 
-**Cause:** The agent had read the checkpoint's start in the wal-index before its first write. The process was then killed, so no further progress explained its writes.
+**Cause:** The agent had read the checkpoint's start in the wal-index before its first write. The process was then killed, so no further progress explained its writes. After a recovery, a killed checkpoint shows no progress at all.
 
-**Fix:** The progress of a checkpoint is used up only once it has ended.
+**Fix:** The progress of a checkpoint is used up only once it has ended. While the wal-index shows an unfinished one, a write without a foreign descriptor causes an audit.
 
 **Cost:** One more test of a lock for each checkpoint.
 

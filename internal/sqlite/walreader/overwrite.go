@@ -51,7 +51,9 @@ func (r *Reader) detectOverwrite(events fileEvents) error {
 	previous := baseline.state
 	hasProgressed := state.Salt != previous.Salt || state.BackfillCount != previous.BackfillCount ||
 		state.AttemptedBackfillCount != previous.AttemptedBackfillCount
-	if isWritten && !hasProgressed && later.sessionCount == baseline.events.sessionCount {
+	needsAudit := isWritten && !hasProgressed && later.sessionCount == baseline.events.sessionCount
+	// A recovery, or a killed checkpoint, leaves every frame marked as attempted. Another killed one then changes nothing.
+	if needsAudit && (state.AttemptedBackfillCount <= state.BackfillCount || later.descriptors.isWriterUnknown()) {
 		return r.startOverwriteResync()
 	}
 	// The writes of a checkpoint that state shows may follow events, so the baseline needs a later count.
@@ -61,7 +63,11 @@ func (r *Reader) detectOverwrite(events fileEvents) error {
 			return err
 		}
 		baseline.state = state
-		return r.watcher.update(func() { baseline.events = r.events.fileEvents })
+		return r.watcher.update(func() {
+			// A session that starts after state was read may repeat the checkpoint that state shows.
+			baseline.events.modificationCount, baseline.events.sessionCount = r.events.modificationCount, events.sessionCount
+			r.events.descriptors.needsAudit = r.events.descriptors.needsAudit || needsAudit
+		})
 	}
 	return nil
 }

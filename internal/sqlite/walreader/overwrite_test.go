@@ -91,6 +91,13 @@ func TestKilledCheckpointIsNoOverwrite(t *testing.T) {
 	_, err = database.WriteAt(r.image[:4096], 0)
 	require.NoError(t, errors.Join(err, unlock(index, checkpointRange)))
 	r.requireCommits()
+	require.False(t, r.TakeAuditRequest())
+
+	// The next one attempts the same frames.
+	_, err = database.WriteAt(r.image[:4096], 0)
+	require.NoError(t, err)
+	r.requireCommits()
+	require.True(t, r.TakeAuditRequest())
 }
 
 // prepareOverwrite returns a replica with a commit that is not checkpointed, and the path of a closed database

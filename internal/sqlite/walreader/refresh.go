@@ -28,16 +28,17 @@ func (r *Reader) Refresh() (discontinuity string, err error) {
 	if err = r.refreshHead(); err == nil {
 		err = r.checkWrites()
 	}
-	if errors.Is(err, errUnidentifiedWriter) {
+	switch {
+	case errors.Is(err, errUnidentifiedWriter):
 		r.busySince = time.Time{}
 		return "", err
-	} else if err == nil {
+	case err == nil:
 		r.busySince = time.Time{}
 		discontinuity, r.discontinuity = r.discontinuity, ""
 		return discontinuity, nil
-	} else if !errors.Is(err, ErrBusy) {
+	case !errors.Is(err, ErrBusy):
 		return "", err
-	} else if r.busySince.IsZero() {
+	case r.busySince.IsZero():
 		r.busySince = time.Now()
 	}
 	if time.Since(r.busySince) < busyTimeout {
