@@ -169,7 +169,7 @@ Reviews and runs: [Baseline](baseline.md); [Figures of 0.3, 0.4 and the release 
 
 ## Promise codes
 
-Entries cite promises by these codes. [Guarantees](../docs/use/guarantees.md) has their current wording and limits, and the assumptions A1 to A5. F1 to F33 are [failures of other tools](other-tools-failures.md). The first to fourth releases are 0.1 to 0.4.
+Entries cite promises by these codes. [Guarantees](../docs/use/guarantees.md) has their current wording and limits, and the assumptions A1 to A6. In the journal, F1 to F33 are [failures of other tools](other-tools-failures.md). The first to fourth releases are 0.1 to 0.4.
 
 | Code | Promise |
 |-|-|
