@@ -17,7 +17,7 @@ dist-linux-%:
 	rm -rf "$(DIST_DIRECTORY)/$(NAME)"
 	CGO_ENABLED=0 GOOS=linux GOARCH=$* $(GO) build -trimpath -ldflags '-s -w -X main.version=$(VERSION)' \
 		-o "$(DIST_DIRECTORY)/$(NAME)/bilberry" ./cmd/bilberry
-	cp -R --parents README.md CHANGELOG.md deploy docs journal scripts internal/server/api/openapi.yaml "$(DIST_DIRECTORY)/$(NAME)/"
+	cp -R --parents README.md CHANGELOG.md deploy docs journal scripts internal/server/api/openapi.yaml $$(find internal -name doc.go) "$(DIST_DIRECTORY)/$(NAME)/"
 	tar -C "$(DIST_DIRECTORY)" --owner=0 --group=0 -czf "$(DIST_DIRECTORY)/$(NAME).tar.gz" $(NAME)
 	rm -rf "$(DIST_DIRECTORY)/$(NAME)"
 

@@ -1,5 +1,3 @@
-// Package cluster is a node's view of the other nodes: their records, their answers to probes, and calls to them.
-// It has no leader: every decision is a compare-and-swap in the store.
 package cluster
 
 import (

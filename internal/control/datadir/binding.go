@@ -1,4 +1,3 @@
-// Package datadir keeps the files that tie a data directory to one node and one store, and refuses any other.
 package datadir
 
 import (

@@ -1,5 +1,3 @@
-// Package block encodes the compressed, checksummed unit of which segments and
-// snapshots consist. docs/internals/format/block.md gives the byte layout.
 package block
 
 import (

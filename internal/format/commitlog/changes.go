@@ -1,7 +1,3 @@
-// Package commitlog encodes what each commit has changed, and the bounds that let a search skip
-// commits. docs/internals/format/commit-log.md gives the byte layout.
-//
-// No restore reads any of it, so bytes that do not decode stand for a commit of which nothing is known.
 package commitlog
 
 import (

@@ -1,7 +1,3 @@
-// Package layer encodes consecutive transactions in page order, so that one page at any
-// txid can be read and verified alone. docs/internals/format/layer.md gives the byte layout.
-//
-// Every hash in this package is the low 64 bits of a chain.Checksum, and sums are modulo 2^64.
 package layer
 
 import (

@@ -1,4 +1,3 @@
-// Package manifest defines a tenant's commit point: its owner, generations and pins.
 package manifest
 
 import (

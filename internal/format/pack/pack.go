@@ -1,6 +1,3 @@
-// Package pack defines the stored formats of a stream: packs, seals and the
-// index that summarizes them. It does no I/O. The byte layouts are in
-// docs/internals/format/stream.md.
 package pack
 
 import (

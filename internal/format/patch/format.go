@@ -1,5 +1,3 @@
-// Package patch encodes a database page as its difference from the page's
-// previous image. docs/internals/format/patch.md describes the byte layout.
 package patch
 
 import (

@@ -1,5 +1,3 @@
-// Package segment encodes runs of one tenant's transactions.
-// docs/internals/format/segment.md gives the byte layout.
 package segment
 
 import (

@@ -1,6 +1,3 @@
-// Package logfile stores an append-only sequence of checksummed frames,
-// addressed by byte offset. The owner and the replicas of a node log hold the
-// same frames at the same offsets.
 package logfile
 
 import (

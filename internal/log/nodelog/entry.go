@@ -1,6 +1,3 @@
-// Package nodelog is a node's log of all its tenants' transactions. It assigns
-// commit times, finds a tenant's records again, and discards them once the
-// backup covers them.
 package nodelog
 
 import (

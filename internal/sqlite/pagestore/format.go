@@ -9,7 +9,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/vfs"
 )
 
-// docs/internals/format/page-store.md describes these formats.
+// The package comment describes these formats.
 var (
 	headerFormat   = chain.Format{Name: "page store", Magic: "BBPH", Version: 1}
 	journalFormat  = chain.Format{Name: "checkpoint journal", Magic: "BBPJ", Version: 1}

@@ -1,13 +1,3 @@
-// Package pagestore is a multi-version store for the pages of one SQLite database.
-//
-// Readers hold a View of one txid. The single writer has a private Transaction,
-// whose commit appends page patches to a Log and publishes new page versions. A
-// background checkpoint moves durable versions through a journal into the
-// database file, saving undo images for views that still need the old pages.
-// Every page read from disk is checked against a stored hash, and that hash against
-// a digest in memory, which Open ties to the database checksum.
-//
-// The database file may be sparse. Its absent pages are then read from a remote base and kept.
 package pagestore
 
 import (

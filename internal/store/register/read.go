@@ -1,18 +1,3 @@
-// Package register is a compare-and-swap record in the object store that
-// survives one torn, lost or unreadable object.
-//
-// A register has two copies. A change is written to copy 0 and then to copy 1,
-// each conditionally on its ETag, and only directly after a read found both copies
-// valid and equal. The write to copy 1 is the commit point. So:
-//
-//   - when the overwrite of one copy starts, the other has just been read or
-//     confirmed, and holds the last committed value or its successor;
-//   - the highest valid revision is never older than a committed change;
-//   - copies can differ at one revision only after copy 0 was lost or two calls
-//     of Create have raced, and then copy 1 holds the committed one.
-//
-// Never delete a register that fences a writer: some stores accept If-Match on
-// an absent key, so the fenced writer could create it again.
 package register
 
 import (

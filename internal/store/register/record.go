@@ -10,7 +10,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 )
 
-// The layout of a copy is in docs/internals/format/register.md.
+// The layout of a copy is in the package comment.
 const (
 	magic         = "BBRG"
 	formatVersion = 1

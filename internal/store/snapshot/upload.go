@@ -1,5 +1,3 @@
-// Package snapshot stores one database state as independently compressed,
-// verified and retried chunks. docs/internals/format/snapshot.md gives the byte layout.
 package snapshot
 
 import (

@@ -1,5 +1,3 @@
-// Package timerecord finds which of a tenant's commit times are uncertain, so that its stream can publish that.
-// It also reads the time records, in which formats before 5 store those ranges.
 package timerecord
 
 import (

@@ -1,7 +1,3 @@
-// Package protocol holds the state machines of log replication: Leader, Copy,
-// Watcher and Recovery. They use no I/O, goroutine or clock, and are not safe
-// for concurrent use. A driver delivers messages, ticks and I/O results.
-// Messages may be lost, duplicated or reordered. Ticks affect only liveness.
 package protocol
 
 import (

@@ -26,7 +26,7 @@ const (
 
 const maxSelectionAttempts = 30
 
-// stateAbandoned is the state of a stream without a writer; see docs/internals/format/stream.md.
+// stateAbandoned is the state of a stream without a writer; see package pack.
 const stateAbandoned = "abandoned"
 
 // IsRecordKind reports whether objectKind is stored as two copies.

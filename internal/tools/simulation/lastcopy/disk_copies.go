@@ -20,7 +20,7 @@ import (
 	"bilberry.dev/bilberry/internal/store/catalog"
 )
 
-// The log layout is in docs/internals/format/data-directory.md. Package logfile cannot read
+// The log layout is in log/logfile/doc.go. Package logfile cannot read
 // it for the oracle, because it treats damage as the service chooses to.
 const (
 	logMagic             = "BBLF"

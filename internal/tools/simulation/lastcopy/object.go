@@ -13,7 +13,7 @@ import (
 	"bilberry.dev/bilberry/internal/format/pack"
 )
 
-// The register layout is in docs/internals/format/register.md. Package register cannot
+// The register layout is in store/register/doc.go. Package register cannot
 // decode it for the oracle, because its reads wait and retry on damage.
 const (
 	registerMagic          = "BBRG"
