@@ -19,6 +19,12 @@ type Rewind struct {
 // AddRewind continues the chain with the state of target, in a new generation and ownership epoch.
 // Every transaction is compacted, and none is after closedTime. The caller recomputes m.Lost.
 func (m *Manifest) AddRewind(target Parent, pageCount uint32, closedTime chain.Time, generationID string, now chain.Time) {
+	// A generation that has started since the caller resolved target may have a base at or before it.
+	for _, generation := range m.Generations {
+		if generation.Base.Txid <= target.Txid {
+			target.Generation = generation.ID
+		}
+	}
 	base := chain.Position{Txid: m.Compacted.Txid + 1, Time: closedTime + 1, PageCount: pageCount, Checksum: target.Checksum}
 	m.Rewinds = append(m.Rewinds, Rewind{TargetTxid: target.Txid, Base: base})
 	m.Generations = append(m.Generations, Generation{
