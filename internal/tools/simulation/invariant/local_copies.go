@@ -108,6 +108,12 @@ func (m *Monitor) needsObjectRead(current *manifest.Manifest, txid chain.Txid) b
 		if generation.Base.Txid <= txid && current.HasUsableSnapshot(generation) {
 			return generation.Snapshot.Inline == nil || txid > generation.Base.Txid && len(generation.Segments) > 0
 		}
+		if limit := generation.LimitPath(txid); limit != txid {
+			if txid > generation.Base.Txid && len(generation.Segments) > 0 {
+				return true
+			}
+			txid = limit
+		}
 	}
 	return true
 }
