@@ -13,6 +13,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/server/client"
 	"bilberry.dev/bilberry/internal/store/catalog"
@@ -91,7 +92,9 @@ func TestForkThatIsBeingCreatedGetsAConcurrentLimit(t *testing.T) {
 }
 
 func TestForkThatMissedALimitFailsTheCallAndGetsItLater(t *testing.T) {
-	runScenario(t, func(f *fixture) {
+	settings := config.Default()
+	settings.VerifyInterval = 24 * time.Minute // An audit runs in each minute.
+	runWithSettings(t, settings, func(f *fixture) {
 		f.createTenant(1)
 		fork, err := f.connectAsOwner().ForkTenant(f.ctx, name, "copy", chain.Point{})
 		require.NoError(f.t, err)
@@ -111,7 +114,7 @@ func TestForkThatMissedALimitFailsTheCallAndGetsItLater(t *testing.T) {
 			machine.Kill()
 		}
 		f.refuseUploads()
-		time.Sleep(2 * time.Hour)
+		time.Sleep(5 * time.Minute)
 		f.requireSuccess(f.admin.ExecuteSQL(f.ctx, "copy", growingSQL))
 	})
 }
