@@ -26,6 +26,8 @@ No page shows a write of the values that a row has, which is the trial's case.
 
 Listing a row that did change is harmless, so the hook need only prove a change. It compares the local part of the old cell with SQLite's registers in place; the public functions would copy both rows against the memory limit. Only a `WITHOUT ROWID` key that continues in overflow pages uses them.
 
+`BenchmarkRowCounts` now gives 4.8 to 6.0% of the engine's 90 µs for the counts and the keys together, at a load of 130. The counts alone took 1.9 to 3.3%, which was 0.5% of a cluster's CPU; that share was not measured again.
+
 Consecutive keys are one range. Beyond 16,384 ranges in a transaction or 4,096 in a summary, the counts decide: if the commit has as many changed rows of each kind as operations, it hid none. Otherwise, and for a commit without a summary, each reverted row that still exists is `unverified`. `merge_columns` judges by changed values alone, and so reverts both kinds.
 
 A transaction that changes no page takes no txid. Giving it one would make its keys durable, but breaks that promise and costs each unchanged save a replicated commit. Its keys instead wait in the owner's memory for the next commit, and a revert reads them there. A restart or move in between forgets them.
@@ -75,6 +77,8 @@ A revert takes the own rows if that is exact, else the triggers, else a rebuild,
 
 The table is built with its indexes in the temporary database. Under the write lock SQLite copies its records and index entries in order. For 1.1 GB in 2 million rows with two indexes that is 11 of 50 s. Writing in many small transactions under a hidden name would shorten the pause, but a crash would leave a part, and the result would not have one `undo_txid`.
 
+Of the 21 s of CPU under the write lock for 2 GB in 4 million rows, the search for orphans took 5. The copy's distinct references are now listed before the lock, and only they are looked up under it. The copy itself takes 14 s, so at a load of 110 a writer still waited for its whole timeout of 30 s, before and after. A shorter pause needs the staged pages linked into the database without SQLite, which was not built.
+
 A dry run first wrote the table and rolled it back, so opening the console's dialog stopped the tenant's writes. It now counts the orphans of the staged copy in a read transaction. The dry run of a revert or a virtual table needs SQLite's own checks of the written rows, so it writes a private copy of its snapshot, without the write lock.
 
 ## Table restores in detail
@@ -95,3 +99,17 @@ A dry run first wrote the table and rolled it back, so opening the console's dia
 | Revert 100,000 of 2 million rows, 10 s after the mistake, during 400 to 700 updates a second | 18–39 | |
 | Revert 30,000 of 300,000 rows, 10 s after the mistake, during 3,500 commits a second | 20–22 | under 0.9 |
 | Restore 100,000 rows; 1.1 GB with two indexes | 1.6–1.9; 49–52 | 0.4; 11 |
+
+## Times through the CLI
+
+One run each, on one node of `bilberry dev` with a tenant of 4.2 GB, at a load of 85 to 220. A writer on the tenant and one on a neighbour each committed every 10 ms.
+
+| Call | Reply, s | Longest wait of the writer, s | The neighbour's p99, ms |
+|-|-|-|-|
+| Diff of 1 row; of 100,000 | 0.35; 7.7 | | 17 |
+| Revert 1 row | 1.1 | 0.03 | 22 |
+| Revert 100,000 updates, 179 of them rewritten: dry run; with `skip` | 8.7; 7.6 | 0.03; 2.4 | 17; 16 |
+| Revert 50,000 deletions, 100 MB: dry run; real | 4.2; 4.2 | 0.02; 1.7 | 17 |
+| Restore 2 GB: dry run; real, three runs | 61; 97 to 118 | 0.4; over 30 | 35; 22 to 46 |
+| On a new fork: diff and revert of 100,000 updates; restore of 200,000 rows | 5.3, 11; 2.5 | 3.7; 0.5 | 62, 66; 26 |
+| Diff of 100,000 rows after the deletion of the fork; of the tenant | 5.6; 18 | | 96; 45 |
