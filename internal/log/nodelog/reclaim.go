@@ -224,7 +224,7 @@ func copyRanges(ctx context.Context, disk vfs.FS, directory string, ranges []txi
 
 func copyRange(ctx context.Context, file *logfile.Log, moved txidRange) (extents []extent, err error) {
 	var payload []byte
-	for entry, err := range moved.tenant.readEntries(moved.after, moved.through) {
+	for entry, err := range moved.tenant.readEntries(moved.findReleasedTxid(), moved.through) {
 		if err := errors.Join(err, ctx.Err()); err != nil {
 			return nil, err
 		}
@@ -239,6 +239,21 @@ func copyRange(ctx context.Context, file *logfile.Log, moved txidRange) (extents
 		extents = append(extents, extent{entry.Record.Txid, nil, offset, uint32(end - offset), entry.Record.Part})
 	}
 	return extents, nil
+}
+
+// findReleasedTxid returns the txid after which the range is still retained. On a node with
+// many tenants, some release their records between the selection of the ranges and their copy.
+func (r txidRange) findReleasedTxid() chain.Txid {
+	t := r.tenant
+	t.log.mutex.Lock()
+	defer t.log.mutex.Unlock()
+	switch {
+	case len(t.extents) == 0:
+		return r.through
+	case r.isSupersededLocked():
+		return r.after
+	}
+	return max(r.after, t.extents[0].txid-1)
 }
 
 // replaceExtents points the records that are still retained at their copies in file.

@@ -1,6 +1,7 @@
 package nodelog
 
 import (
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -32,4 +33,46 @@ func TestRelocatedRecordsSurviveAPowerLoss(t *testing.T) {
 
 	lagging.attach(t, openLog(disk.CloneDurable(), "/log/0000000003"), 1)
 	lagging.requireRecords(t, 0)
+}
+
+func TestRelocationSkipsRecordsThatAreReleasedAfterTheirSelection(t *testing.T) {
+	root := t.TempDir()
+	log := openEpoch(t, root, 1)
+	compacted, partlyCompacted, removed := newTenantModel(t, log), newTenantModel(t, log), newTenantModel(t, log)
+	for range 3 {
+		for _, tenant := range []*tenantModel{compacted, partlyCompacted, removed} {
+			tenant.commit(t, 2, 100)
+		}
+	}
+	closeEpoch(t, log)
+	log = openEpoch(t, root, 2)
+	compacted.attach(t, log, 3)
+	partlyCompacted.attach(t, log, 3)
+	shipAll(t, log)
+	ranges, retainedBytes := log.findShippedRanges(log.End())
+	require.Len(t, ranges, 3)
+
+	compacted.log.Release(3)
+	partlyCompacted.log.Release(1)
+	log.RemoveTenant(removed.id)
+	require.NoError(t, log.relocateAndRemove(t.Context(), ranges, retainedBytes))
+	require.NoFileExists(t, filepath.Join(root, "log/0000000001/000000000000.log"))
+	partlyCompacted.commit(t, 1, 100)
+	partlyCompacted.requireRecords(t, 1)
+
+	closeEpoch(t, log)
+	partlyCompacted.attach(t, openEpoch(t, root, 3), 4)
+	partlyCompacted.requireRecords(t, 1)
+}
+
+func TestRelocationOfOnlyReleasedRecordsLeavesNoLog(t *testing.T) {
+	root := t.TempDir()
+	log := openEpoch(t, root, 1)
+	tenant := newTenantModel(t, log)
+	tenant.commit(t, 1, 100)
+	shipAll(t, log)
+	ranges, retainedBytes := log.findShippedRanges(log.End())
+	tenant.log.Release(1)
+	require.NoError(t, log.relocateAndRemove(t.Context(), ranges, retainedBytes))
+	require.Empty(t, log.earlier)
 }
