@@ -26,6 +26,10 @@ The last two find a change after commits were published, so the period that they
 
 `dd` changed one page 80 times beside writers that checkpointed every 5 and every 100 frames, and that copied the page's value into each of 101,304 commits. Each change got one period, and the txids on both sides of each agreed with the writer.
 
+## Cost
+
+In three alternating runs of `bilberry bench agent --size-scale 0.03 --duration 10s`, the agent took 168, 127 and 190 µs a transaction without the guards, and 163, 116 and 161 with them. The machine's load was 110 to 240, so any cost is below that noise. Each connection of the application now raises four inotify events, so a stalled agent's queue overflows, and its files resync, after about 4,000 connections.
+
 ## What remains
 
 A store to a mapping, or a write below the file system, raises no event. A write in a checkpoint's milliseconds, through a descriptor that cannot be told from a connection's, raises the same events as the checkpoint alone. Only reading every page separates such histories, hence assumption A6 of the [guarantees](../docs/use/guarantees.md#assumptions).
