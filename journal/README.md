@@ -161,6 +161,7 @@ Reviews and runs: [Overload scenarios](overload-scenarios.md); [Safety review of
 - [What catches a planted bug](planted-bugs.md)
 - [Data after a failed fsync](failed-fsync.md)
 - [The last-copy oracle](last-copy-oracle.md)
+- [Reverts, table restores and marks in the checker](checking-undo.md)
 - [The independent check of the third release](final-check.md)
 - [The long campaign after the fixes](long-campaign-after-the-fixes.md)
 - [The final check after the fixes](final-check-after-the-fixes.md)

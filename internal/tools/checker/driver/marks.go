@@ -83,8 +83,9 @@ func (d *Driver) auditExpiringTenant(ctx context.Context) error {
 	}
 	err := d.WaitUntil(ctx, t.name, "the history before a mark expires", func() error {
 		event := d.getStatus(ctx, t)
-		if event.IsAcknowledged() && !event.Reply.Status.HasExpired(*points[0].Txid) {
-			return fmt.Errorf("restorable is %v, expected no txid through %d", event.Reply.Status.Restorable, *points[0].Txid)
+		// A mark of a lost txid may delay the expiry.
+		if status := event.Reply.Status; event.IsAcknowledged() && len(status.Lost) == 0 && !status.HasExpired(*points[0].Txid) {
+			return fmt.Errorf("restorable is %v, expected no txid through %d", status.Restorable, *points[0].Txid)
 		}
 		return getError(event)
 	})
