@@ -497,7 +497,7 @@ paths:
         - {name: wait, in: query, description: "Wait this long for the end, such as 500ms; at most 30s.", schema: *string}
       responses: {"200": *operation, default: *error}
   /db/{name}/v2/pipeline:
-    parameters: &database
+    parameters: &database_name
       - name: name
         in: path
         required: true
@@ -514,13 +514,13 @@ paths:
       requestBody: &hrana_request {required: true, content: {application/json: {schema: {type: object}}}}
       responses: &hrana_response {default: {description: See the Hrana specification.}}
   /db/{name}/v3/pipeline:
-    parameters: *database
+    parameters: *database_name
     post: {operationId: pipeline_v3, summary: Hrana 3 pipeline., parameters: *hrana_parameters, requestBody: *hrana_request, responses: *hrana_response}
   /db/{name}/v3/cursor:
-    parameters: *database
+    parameters: *database_name
     post: {operationId: cursor_v3, summary: Hrana 3 cursor., parameters: *hrana_parameters, requestBody: *hrana_request, responses: *hrana_response}
   /db/{name}/v3-protobuf/pipeline:
-    parameters: *database
+    parameters: *database_name
     post:
       operationId: pipeline_protobuf
       summary: Hrana 3 pipeline in Protobuf.
@@ -528,7 +528,7 @@ paths:
       requestBody: &protobuf_request {content: {application/x-protobuf: {schema: {type: string, format: binary}}}}
       responses: *hrana_response
   /db/{name}/v3-protobuf/cursor:
-    parameters: *database
+    parameters: *database_name
     post:
       operationId: cursor_protobuf
       summary: Hrana 3 cursor in Protobuf.
@@ -536,20 +536,20 @@ paths:
       requestBody: *protobuf_request
       responses: *hrana_response
   /db/{name}/:
-    parameters: *database
+    parameters: *database_name
     get:
       operationId: socket
       summary: Hrana over WebSocket. The token is in the first message.
       security: []
       responses: {"101": {description: Upgraded.}, default: {$ref: "#/components/responses/Error"}}
   /db/{name}/v3-protobuf:
-    parameters: *database
+    parameters: *database_name
     get: {operationId: probe_protobuf, summary: Hrana version probe., security: [], responses: {"200": {description: Supported.}}}
   /db/{name}/v2:
-    parameters: *database
+    parameters: *database_name
     get: {operationId: probe_v2, summary: Hrana version probe., security: [], responses: {"200": {description: Supported.}}}
   /db/{name}/v3:
-    parameters: *database
+    parameters: *database_name
     get: {operationId: probe_v3, summary: Hrana version probe., security: [], responses: {"200": {description: Supported.}}}
   /healthz:
     get:

@@ -12,6 +12,7 @@ import (
 	"github.com/getkin/kin-openapi/openapi3"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"go.yaml.in/yaml/v3"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/server/api/apitest"
@@ -24,6 +25,21 @@ func loadDocument(t *testing.T) *openapi3.T {
 	require.NoError(t, err)
 	require.NoError(t, document.Validate(t.Context()))
 	return document
+}
+
+// PyYAML, on which Python's OpenAPI tools are built, refuses a document that defines an anchor twice.
+func TestOpenAPIDefinesEachAnchorOnce(t *testing.T) {
+	_, served := apitest.StartCluster(t, 1).Nodes[0].SendRequest("", "GET /v1/openapi.yaml", "")
+	var root yaml.Node
+	require.NoError(t, yaml.Unmarshal([]byte(served), &root))
+	anchors := map[string]bool{}
+	for nodes := []*yaml.Node{&root}; len(nodes) > 0; nodes = append(nodes[1:], nodes[0].Content...) {
+		if anchor := nodes[0].Anchor; anchor != "" {
+			require.NotContains(t, anchors, anchor, "line %d", nodes[0].Line)
+			anchors[anchor] = true
+		}
+	}
+	require.NotEmpty(t, anchors)
 }
 
 func TestOpenAPIDescribesEveryRouteAndResponse(t *testing.T) {
