@@ -152,6 +152,20 @@ func TestStoreOutageKeepsValidStaffTokensAndRevivesNoRevokedOne(t *testing.T) {
 	})
 }
 
+func TestRestartingNodeRevokesAStaffTokenOrAsksForARetry(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(3)
+		token, restarting := f.createStaffToken("ada", adminapi.RoleSupport), f.Machines[1]
+		restarting.Kill()
+		f.waitUntil(func() error {
+			_, err := f.connect(restarting).RevokeStaffTokens(f.ctx, adminapi.StaffRevokeRequest{Name: "ada"})
+			require.NotEqual(t, failure.Conflict, failure.CodeOf(err), "%v", err)
+			return err
+		})
+		f.requireCode(failure.Unauthorized, getError(f.NewClient(f.Machines[0], token).GetCaller(f.ctx)))
+	})
+}
+
 func TestStaffCallsReadTheTokenListOnlyOncePerLease(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		viewer := f.NewClient(f.owner, f.createStaffToken("ada", adminapi.RoleViewer))

@@ -31,9 +31,6 @@ func startFollowService(shared *host) *follow.Service {
 // GetFollowService returns the initial copies of this node.
 func (m *Manager) GetFollowService() *follow.Service { return m.host.following }
 
-// IsUpgraded reports whether every node reads format 5.
-func (m *Manager) IsUpgraded() bool { return m.host.isUpgraded() }
-
 // GetFeed returns nil unless the tenant follows a file, or did until a cutover.
 func (t *Tenant) GetFeed() *follow.Feed { return t.feed.Load() }
 

@@ -20,10 +20,7 @@ func (b backend) OpenStore(ctx context.Context) (objectstore.Store, error) {
 	return b.store, b.waitUntilJoined(ctx)
 }
 
-func (b backend) IsUpgraded() bool {
-	manager, err := b.getManager()
-	return err == nil && manager.IsUpgraded()
-}
+func (b backend) IsUpgraded() bool { return b.MayStoreRecords() }
 
 func (b backend) StartCopy(ctx context.Context, request follow.CopyRequest) (sourceapi.State, error) {
 	manager, err := b.getManager()
