@@ -144,7 +144,7 @@ func TestLogIsReleasedOnlyAfterSegmentAndSnapshotAreCommitted(t *testing.T) {
 		n.writeSegments(d, 2, 2)
 		require.Equal(t, chain.Txid(6), d.tenant.Manifest().Compacted.Txid)
 		require.Equal(t, chain.Txid(2), d.getReleasedTxid())
-		require.NotZero(t, d.tenant.Status().SnapshotPendingSince)
+		require.NotZero(t, d.tenant.GetStatus().SnapshotPendingSince)
 		n.requireExactHistory(d)
 
 		n.store.SetHook(nil)
@@ -222,7 +222,7 @@ func TestSweepDeletesOrphansButNoUnfinishedUpload(t *testing.T) {
 		}
 		require.Contains(t, n.store.Keys(), unpublishedBulk)
 		require.Len(t, d.tenant.Manifest().Generations[0].Segments, 1)
-		require.Zero(t, d.tenant.Status().SnapshotPendingSince)
+		require.Zero(t, d.tenant.GetStatus().SnapshotPendingSince)
 		require.Zero(t, n.service.Stats().DamagedObjectCount+n.service.Stats().FailedJobCount)
 		n.requireExactHistory(d)
 	})

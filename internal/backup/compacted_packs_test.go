@@ -62,7 +62,7 @@ func TestCompactedPacksOutlastTheGracePeriodWhileDamageIsPending(t *testing.T) {
 
 		n.store.SetHook(nil)
 		advanceClock(5 * time.Minute)
-		require.Empty(t, d.tenant.Status().Lost)
+		require.Empty(t, d.tenant.GetStatus().Lost)
 		require.Less(t, len(n.listKeys("/packs/")), 10)
 		n.requireExactHistory(d)
 	})

@@ -170,7 +170,7 @@ func (n *node) requireConvergedBackup(d *database) {
 	for index, generation := range generations[1:] {
 		require.Equal(n.t, generations[index].ID, generation.Parent.Generation)
 	}
-	require.Zero(n.t, d.tenant.Status().SnapshotPendingSince)
+	require.Zero(n.t, d.tenant.GetStatus().SnapshotPendingSince)
 	require.Equal(n.t, d.getHead().position.Txid, d.getReleasedTxid())
 	expectedKeys := n.listKeys(d.id.KeyPrefix() + "manifest.")
 	for object, err := range verify.ListObjects(n.ctx, n.store, d.tenant.Manifest()) {

@@ -93,7 +93,7 @@ func (t *Tenant) ProveRecords(ctx context.Context, after chain.Txid, last chain.
 
 // tryProof returns false, and starts no repair, if prove meets damage or the backup is known to have some.
 func (t *Tenant) tryProof(ctx context.Context, prove func(context.Context) error) (isProved bool, _ error) {
-	if !t.Status().Protected {
+	if !t.GetStatus().Protected {
 		return false, nil
 	}
 	err := t.runExplicit(ctx, nil, func(ctx context.Context) error {

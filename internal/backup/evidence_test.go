@@ -136,7 +136,7 @@ func (n *node) skipDamagedPack(action string) (d, formerLog *database, key strin
 	require.NoError(n.t, n.store.Damage(key, action))
 	n.store.SetHook(nil)
 	advanceClock(3 * time.Hour)
-	lost := d.tenant.Status().Lost
+	lost := d.tenant.GetStatus().Lost
 	require.Equal(n.t, []chain.Txid{3, 7}, []chain.Txid{lost[0].FromTxid, lost[0].ToTxid})
 	require.Equal(n.t, chain.Txid(8), d.getReleasedTxid())
 	return d, formerLog, key
@@ -148,7 +148,7 @@ func TestFormerOwnersLogFillsASkippedRange(t *testing.T) {
 		require.True(t, failure.IsDamage(n.service.ProveLogRedundant(n.ctx, d.id, formerLog, 6)))
 		for range 2 {
 			require.NoError(t, d.tenant.RepairHistory(n.ctx, 0, 6, formerLog.supplyRecords))
-			require.Empty(t, d.tenant.Status().Lost)
+			require.Empty(t, d.tenant.GetStatus().Lost)
 		}
 		require.NoError(t, n.service.ProveLogRedundant(n.ctx, d.id, formerLog, 6))
 		require.Zero(t, d.tenant.Manifest().SkippedData)
@@ -181,11 +181,11 @@ func TestFormerOwnersLogReplacesAMarkedSegment(t *testing.T) {
 		n.deleteCompactedPacks()
 		require.NoError(t, n.store.Damage(n.listKeys("/segments/")[0], memstore.DamageDelete))
 		advanceClock(3 * time.Hour)
-		require.NotEmpty(t, d.tenant.Status().Lost)
+		require.NotEmpty(t, d.tenant.GetStatus().Lost)
 
 		require.True(t, failure.IsDamage(d.tenant.RepairHistory(n.ctx, 2, 4, formerLog.supplyRecords)))
 		require.NoError(t, d.tenant.RepairHistory(n.ctx, 0, 4, formerLog.supplyRecords))
-		require.Empty(t, d.tenant.Status().Lost)
+		require.Empty(t, d.tenant.GetStatus().Lost)
 		n.requireAccurateStatus(d)
 	})
 }

@@ -101,7 +101,7 @@ func (n *node) requireRetentionWindow() {
 		n.requireExactTime(d, oldest)
 		_, err := n.restorePoint(d, chain.AtTime(oldest.Add(-day-time.Minute)))
 		require.Equal(n.t, failure.PointExpired, failure.CodeOf(err))
-		restorable := d.tenant.Status().Restorable
+		restorable := d.tenant.GetStatus().Restorable
 		require.Len(n.t, restorable, 1)
 		n.requireExactTime(d, restorable[0].FromTime)
 		n.requireExactRange(d, restorable[0].FromTxid, restorable[0].FromTxid)
@@ -120,7 +120,7 @@ func TestShortSettingsTakeEffectPromptly(t *testing.T) {
 		for range 25 {
 			n.commitTransactions(d, 5)
 		}
-		require.NotZero(t, d.tenant.Status().VerifiedAt)
+		require.NotZero(t, d.tenant.GetStatus().VerifiedAt)
 		_, err := n.restorePoint(d, chain.AtTxid(1))
 		require.Equal(t, failure.PointExpired, failure.CodeOf(err))
 		n.requireExactTime(d, chain.Now().Add(-20*time.Second))
@@ -165,7 +165,7 @@ func TestRetentionKeepsTheParentOfADamagedSnapshot(t *testing.T) {
 		advanceClock(18 * time.Second)
 		n.commitTransactions(d, 3)
 		advanceClock(15 * time.Second)
-		require.Empty(t, d.tenant.Status().Lost)
+		require.Empty(t, d.tenant.GetStatus().Lost)
 		n.requireExactRange(d, 3, 6)
 	})
 }

@@ -36,7 +36,7 @@ func TestHoldOfAForkWithALostBaseIsNotBelowAReportedPosition(t *testing.T) {
 		for commitCount := 0; fork.tenant.Manifest().Hold == nil; commitCount++ {
 			require.Less(t, commitCount, 100, "the fork has not met the damage: %+v", fork.tenant.Manifest().Generations)
 			n.commitTransactions(fork, 1)
-			reportedTxid = fork.tenant.Status().BackupTxid
+			reportedTxid = fork.tenant.GetStatus().BackupTxid
 		}
 		// The next process or owner reports the hold's txid.
 		require.Equal(t, reportedTxid, fork.tenant.Manifest().Hold.Txid)

@@ -193,5 +193,5 @@ var tombstoneJobs = []scheduler.Kind{
 
 // isJobAllowed lets a tombstone only serve its forks and delete its garbage, and a manifest of a later release do nothing.
 func isJobAllowed(kind scheduler.Kind, m *manifest.Manifest) bool {
-	return m.CheckUnderstood() == nil && (!m.IsTombstone() || slices.Contains(tombstoneJobs, kind))
+	return m.CheckNoUnknownFields() == nil && (!m.IsTombstone() || slices.Contains(tombstoneJobs, kind))
 }

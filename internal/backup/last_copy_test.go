@@ -109,7 +109,7 @@ func TestExpiredGenerationsRebuildTheSnapshotThatReplacedThem(t *testing.T) {
 		require.NoError(t, n.store.Damage(damagedKey, memstore.DamageFlip))
 		advanceClock(4 * time.Hour)
 		n.requireExactRange(d, 2, 4)
-		require.Empty(t, d.tenant.Status().Lost)
+		require.Empty(t, d.tenant.GetStatus().Lost)
 		// The orphan sweep, whose phase is random, may just have found the replaced chunk.
 		for _, garbage := range d.tenant.Manifest().Garbage {
 			require.Equal(t, manifest.Garbage{RemovedAt: garbage.RemovedAt, Keys: []string{damagedKey}}, garbage)
@@ -217,7 +217,7 @@ func TestSweepKeepsTheChunksOfAnUnreadableChunkList(t *testing.T) {
 			return nil
 		}))
 		advanceClock(15 * day)
-		require.NotEmpty(t, d.tenant.Status().Lost)
+		require.NotEmpty(t, d.tenant.GetStatus().Lost)
 		require.Contains(t, n.store.Keys(), list.Key+"-chunk")
 	})
 }

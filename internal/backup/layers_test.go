@@ -76,7 +76,7 @@ func (n *node) writeLayerOfSmallBlocks() (*database, *segmentstore.Layer) {
 func (n *node) requireAccurateTimes(d *database) {
 	for _, state := range d.getStates() {
 		commitTime := state.position.Time
-		isLost := slices.ContainsFunc(d.tenant.Status().Lost, func(lost chain.Range) bool {
+		isLost := slices.ContainsFunc(d.tenant.GetStatus().Lost, func(lost chain.Range) bool {
 			return lost.FromTime <= commitTime && commitTime <= lost.ToTime
 		})
 		_, err := n.restorePoint(d, chain.AtTime(commitTime))

@@ -38,7 +38,7 @@ func TestListedLossStaysListedUntilTheRepairHasItsSnapshot(t *testing.T) {
 			restart()
 			advanceClock(time.Minute)
 			require.Equal(t, manifest.Repairing, d.tenant.Manifest().Protection())
-			lost := d.tenant.Status().Lost
+			lost := d.tenant.GetStatus().Lost
 			require.Len(t, lost, 1)
 			require.Equal(t, chain.Txid(2), lost[0].ToTxid)
 		}
@@ -65,7 +65,7 @@ func TestLostRangeOfTheLastCommitCoversTheTimesAfterIt(t *testing.T) {
 
 		_, err = n.restorePoint(d, chain.AtTime(limit))
 		require.True(t, failure.IsDamage(err), "%v", err)
-		require.GreaterOrEqual(t, d.tenant.Status().Lost[0].ToTime, limit)
+		require.GreaterOrEqual(t, d.tenant.GetStatus().Lost[0].ToTime, limit)
 	})
 }
 
@@ -87,7 +87,7 @@ func TestRepairedForkListsNoPointThroughItsDamagedSource(t *testing.T) {
 		advanceClock(time.Minute)
 		require.True(t, fork.tenant.Manifest().IsBaseUnderRepair())
 
-		status := fork.tenant.Status()
+		status := fork.tenant.GetStatus()
 		require.True(t, status.Protected)
 		require.Len(t, status.Restorable, 1)
 		n.requireExactRange(fork, status.Restorable[0].FromTxid, 4)

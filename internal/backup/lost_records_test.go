@@ -29,7 +29,7 @@ func TestDataIsRepairedWhileARecordCannotBeChecked(t *testing.T) {
 				n.failRequests(http.MethodGet, "names/")
 				check(n, d)
 				n.requireExactRange(d, 2, 2)
-				require.NotEmpty(t, d.tenant.Status().Lost)
+				require.NotEmpty(t, d.tenant.GetStatus().Lost)
 			})
 		})
 	}

@@ -18,7 +18,7 @@ import (
 // requireListedPointsRestore checks what the status vouches for, in whichever state the tenant is.
 func (n *node) requireListedPointsRestore(d *database) {
 	n.t.Helper()
-	for _, restorable := range d.tenant.Status().Restorable {
+	for _, restorable := range d.tenant.GetStatus().Restorable {
 		n.requireExactRange(d, restorable.FromTxid, restorable.ToTxid)
 	}
 	txid := d.tenant.BackupTxid()
@@ -30,7 +30,7 @@ func (n *node) requireListedPointsRestore(d *database) {
 // markPartOfASegment returns a tenant with a marked segment whose first blocks are intact.
 func (n *node) markPartOfASegment() (d *database, key string) {
 	d, key = n.markSegmentOfResizes(func(index int) int { return 1200 * (index/2 + 1) })
-	require.Greater(n.t, d.tenant.Status().Lost[0].FromTxid, chain.Txid(1))
+	require.Greater(n.t, d.tenant.GetStatus().Lost[0].FromTxid, chain.Txid(1))
 	return d, key
 }
 
@@ -71,7 +71,7 @@ func TestLostRangeOfTruncatedPagesCoversEveryFailingTxid(t *testing.T) {
 	runNode(t, options, func(_ *testing.T, n *node) {
 		n.omitsHashes = true
 		d, _ := n.markSegmentOfResizes(alternateSizes)
-		require.Greater(n.t, d.tenant.Status().Lost[0].FromTxid, chain.Txid(1))
+		require.Greater(n.t, d.tenant.GetStatus().Lost[0].FromTxid, chain.Txid(1))
 		n.requireAccurateStatus(d)
 	})
 }
@@ -88,7 +88,7 @@ func TestFurtherDamageToAMarkedSegmentIsFound(t *testing.T) {
 			} else {
 				advanceClock(11 * time.Hour) // One existence audit.
 			}
-			require.Equal(t, chain.Txid(1), d.tenant.Status().Lost[0].FromTxid)
+			require.Equal(t, chain.Txid(1), d.tenant.GetStatus().Lost[0].FromTxid)
 			n.requireAccurateStatus(d)
 		})
 	}
@@ -108,7 +108,7 @@ func TestObjectThatBecomesReadableAgainEndsItsLoss(t *testing.T) {
 					require.NoError(t, n.store.Damage(key, memstore.DamageUnreadable))
 				}
 				advanceClock(15 * day)
-				require.NotEmpty(t, d.tenant.Status().Lost)
+				require.NotEmpty(t, d.tenant.GetStatus().Lost)
 				n.requireListedPointsRestore(d)
 
 				for _, key := range keys {
@@ -116,7 +116,7 @@ func TestObjectThatBecomesReadableAgainEndsItsLoss(t *testing.T) {
 				}
 				advanceClock(7 * day)
 				require.Empty(t, d.tenant.Manifest().Damaged)
-				require.Empty(t, d.tenant.Status().Lost)
+				require.Empty(t, d.tenant.GetStatus().Lost)
 				n.requireAccurateStatus(d)
 			})
 		})
@@ -139,9 +139,9 @@ func TestNoPointIsVouchedForWhileItsRepairIsPending(t *testing.T) {
 					n.failRequests(objectstore.MethodPut, refused)
 					d.tenant.RequestVerification()
 					advanceClock(time.Minute)
-					require.False(t, d.tenant.Status().Protected)
+					require.False(t, d.tenant.GetStatus().Protected)
 					n.requireListedPointsRestore(d)
-					for _, lost := range d.tenant.Status().Lost {
+					for _, lost := range d.tenant.GetStatus().Lost {
 						require.Less(t, lost.ToTxid, chain.Txid(4), "the repair's base is not lost for good")
 					}
 

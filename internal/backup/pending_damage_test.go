@@ -31,7 +31,7 @@ func (n *node) blockScrubs() {
 
 func requireHeldPosition(t *testing.T, d *database, heldTxid chain.Txid) {
 	t.Helper()
-	status := d.tenant.Status()
+	status := d.tenant.GetStatus()
 	require.False(t, status.Protected)
 	require.Equal(t, heldTxid, status.BackupTxid)
 	require.Empty(t, status.Restorable)
@@ -52,7 +52,7 @@ func TestReportedDamageHoldsThePositionUntilItsRepair(t *testing.T) {
 				n.blockScrubs()
 
 				d.tenant.ReportRestoreDamage(failure.NewCorrupt(key, chain.ErrMalformed))
-				require.False(t, d.tenant.Status().Protected)
+				require.False(t, d.tenant.GetStatus().Protected)
 				n.commitTransactions(d, 2)
 				advanceClock(10 * time.Second)
 				interrupt(n)
@@ -62,7 +62,7 @@ func TestReportedDamageHoldsThePositionUntilItsRepair(t *testing.T) {
 				advanceClock(time.Minute)
 				require.Equal(t, manifest.ReasonRepair, d.tenant.Manifest().CurrentGeneration().Reason)
 				require.Nil(t, d.tenant.Manifest().PendingDamage)
-				require.True(t, d.tenant.Status().Protected)
+				require.True(t, d.tenant.GetStatus().Protected)
 				require.Equal(t, heldTxid+2, d.tenant.BackupTxid())
 				_, err := d.tenant.Verify(n.ctx)
 				require.NoError(t, err)
@@ -92,7 +92,7 @@ func TestReportOfAnIntactOrUnreferencedObjectIsDismissedWithoutAScrub(t *testing
 			d.tenant.ReportRestoreDamage(failure.NewMissing(key))
 			n.commitTransactions(d, 1)
 			advanceClock(time.Second)
-			require.True(t, d.tenant.Status().Protected, key)
+			require.True(t, d.tenant.GetStatus().Protected, key)
 			require.Equal(t, d.getHead().position.Txid, d.tenant.BackupTxid())
 			require.Nil(t, d.tenant.Manifest().PendingDamage)
 		}
@@ -105,7 +105,7 @@ func TestDamageThatAScrubFindsOutlastsACrashBeforeItsRepair(t *testing.T) {
 		n.writeSegments(d, 2, 2)
 		require.NoError(t, n.store.Damage(n.listKeys("/segments/")[0], memstore.DamageFlip))
 		n.store.SetHook(func(_ context.Context, request memstore.Request, apply func() error) error {
-			if strings.Contains(request.Key, "/segments/") && !d.tenant.Status().Protected {
+			if strings.Contains(request.Key, "/segments/") && !d.tenant.GetStatus().Protected {
 				return errUnavailable
 			}
 			return apply()
@@ -114,7 +114,7 @@ func TestDamageThatAScrubFindsOutlastsACrashBeforeItsRepair(t *testing.T) {
 		advanceClock(10 * time.Second)
 
 		n.restartProcess()
-		require.False(t, d.tenant.Status().Protected)
+		require.False(t, d.tenant.GetStatus().Protected)
 		advanceClock(time.Minute)
 		require.Equal(t, manifest.ReasonRepair, d.tenant.Manifest().CurrentGeneration().Reason)
 		n.requireAccurateStatus(d)

@@ -37,10 +37,10 @@ func TestRandomDamageAndDiskLossEndInAnAccurateStatus(t *testing.T) {
 				steps := s.listSteps()
 				names := slices.Sorted(maps.Keys(steps))
 				for range 30 {
-					name, before := names[n.random.IntN(len(names))], d.tenant.Status()
+					name, before := names[n.random.IntN(len(names))], d.tenant.GetStatus()
 					steps[name]()
 					advanceClock(time.Second)
-					after := d.tenant.Status()
+					after := d.tenant.GetStatus()
 					t.Log(name, after.BackupTxid, d.tenant.Manifest().Hold, d.viewErr != nil)
 					require.GreaterOrEqual(t, after.BackupTxid, before.BackupTxid)
 					require.GreaterOrEqual(t, after.BackupTime, before.BackupTime)
@@ -122,7 +122,7 @@ func (s damageScenario) rebuildDatabase() {
 func (s damageScenario) requireConvergence() {
 	d := s.database
 	advanceClock(3 * time.Hour)
-	status, stats := d.tenant.Status(), s.service.Stats()
+	status, stats := d.tenant.GetStatus(), s.service.Stats()
 	advanceClock(3 * time.Hour)
 	require.Equal(s.t, stats.FailedJobCount, s.service.Stats().FailedJobCount, "failed jobs")
 	require.Equal(s.t, stats.RepairCount, s.service.Stats().RepairCount, "repairs")

@@ -21,7 +21,7 @@ import (
 // requireAccurateStatus checks that every listed restorable txid restores, and that every lost one gives an object error.
 func (n *node) requireAccurateStatus(d *database) {
 	n.t.Helper()
-	status, listedCount := d.tenant.Status(), 0
+	status, listedCount := d.tenant.GetStatus(), 0
 	require.True(n.t, status.Protected)
 	require.Equal(n.t, d.getHead().position.Txid, status.Restorable[len(status.Restorable)-1].ToTxid)
 	for _, restorable := range status.Restorable {
@@ -74,7 +74,7 @@ func TestDamageToEachObjectKindIsRepairedOnADormantTenant(t *testing.T) {
 						require.Equal(t, kind == "whole archive", d.tenant.Manifest().IsKeyDamaged(keys[0]), "marked")
 					}
 					if kind != "segment" && kind != "whole archive" {
-						require.Empty(t, d.tenant.Status().Lost)
+						require.Empty(t, d.tenant.GetStatus().Lost)
 					}
 					n.requireAccurateStatus(d)
 				})
@@ -101,7 +101,7 @@ func TestVerifyReportsDamageAndReturnsAfterTheNewSnapshot(t *testing.T) {
 			d := n.createDatabase()
 			n.writeSegments(d, 3, 2)
 			n.deleteCompactedPacks()
-			key, parentID := n.listKeys(substring)[0], d.tenant.Status().Generation
+			key, parentID := n.listKeys(substring)[0], d.tenant.GetStatus().Generation
 			require.NoError(t, n.store.Damage(key, memstore.DamageDelete))
 
 			report, err := d.tenant.Verify(n.ctx)
@@ -198,7 +198,7 @@ func TestPositionHoldsAcrossRestartAndFailoverUntilTheChainIsWhole(t *testing.T)
 			n.commitTransactions(d, 2)
 			replaceNode()
 			advanceClock(10 * time.Minute)
-			require.False(t, d.tenant.Status().Protected)
+			require.False(t, d.tenant.GetStatus().Protected)
 			require.Equal(t, chain.Txid(4), d.tenant.BackupTxid())
 			require.Equal(t, chain.Txid(4), d.getReleasedTxid())
 		}
@@ -216,7 +216,7 @@ func TestStoreTimeoutIsNotDamageAndTheScheduleSurvivesRestarts(t *testing.T) {
 		n.failRequests("GET", "/snapshots/")
 		_, err := d.tenant.Verify(n.ctx)
 		require.Equal(t, failure.Unavailable, failure.CodeOf(err))
-		require.True(t, d.tenant.Status().Protected)
+		require.True(t, d.tenant.GetStatus().Protected)
 
 		for range 7 * 4 {
 			n.restartProcess()
@@ -239,7 +239,7 @@ func TestRepairOfTheLatestChainDoesNotWaitForOlderHistory(t *testing.T) {
 		n.failRequests("GET", oldestSnapshot)
 		d.tenant.RequestVerification()
 		advanceClock(time.Second)
-		require.True(t, d.tenant.Status().Protected)
+		require.True(t, d.tenant.GetStatus().Protected)
 		n.requireExactRange(d, 2, 2)
 	})
 }

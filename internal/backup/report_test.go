@@ -21,11 +21,11 @@ func TestVerifyReportsDamageThatAFailedRestoreHadRepaired(t *testing.T) {
 	runNode(t, Options{}, func(t *testing.T, n *node) {
 		d := n.createDatabase()
 		n.writeSegments(d, 2, 2)
-		key, parentID := n.listKeys("/segments/")[0], d.tenant.Status().Generation
+		key, parentID := n.listKeys("/segments/")[0], d.tenant.GetStatus().Generation
 		require.NoError(t, n.store.Damage(key, memstore.DamageDelete))
 		d.tenant.ReportRestoreDamage(failure.NewMissing(key))
 		advanceClock(time.Minute)
-		repairID := d.tenant.Status().Generation
+		repairID := d.tenant.GetStatus().Generation
 		require.NotEqual(t, parentID, repairID)
 
 		n.failOver()

@@ -32,7 +32,7 @@ func (t *Tenant) runExplicitAfter(
 		return t.committer.NewNotOwnerError()
 	}
 	defer end()
-	if err := cmp.Or(checkManifest(t.Manifest()), t.Manifest().CheckUnderstood()); err != nil {
+	if err := cmp.Or(checkManifest(t.Manifest()), t.Manifest().CheckNoUnknownFields()); err != nil {
 		return err
 	}
 	t.planner.Preempt(lock)

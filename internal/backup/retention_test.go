@@ -193,7 +193,7 @@ func TestTenantExpiresDuringItsRepair(t *testing.T) {
 		require.NoError(t, n.store.Damage(key, memstore.DamageDelete))
 		d.viewErr = failure.NewMissing(key)
 		n.store.SetHook(func(_ context.Context, request memstore.Request, apply func() error) error {
-			if request.Method == objectstore.MethodGet && request.Key == key && !d.tenant.Status().Protected {
+			if request.Method == objectstore.MethodGet && request.Key == key && !d.tenant.GetStatus().Protected {
 				time.Sleep(2 * time.Minute)
 			}
 			return apply()

@@ -115,7 +115,7 @@ func (s *Service) NotifyIndexLost() {
 // CountUnprotectedTenants returns the number of tenants whose latest commit is not known to be restorable.
 func (s *Service) CountUnprotectedTenants() (count int) {
 	for _, tenant := range s.listTenants() {
-		if !tenant.Status().Protected && !tenant.Manifest().IsDeleted() {
+		if !tenant.GetStatus().Protected && !tenant.Manifest().IsDeleted() {
 			count++
 		}
 	}

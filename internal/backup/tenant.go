@@ -85,8 +85,8 @@ func (t *Tenant) Update(ctx context.Context, change func(*manifest.Manifest) err
 	return t.committer.Update(ctx, change)
 }
 
-// Status returns the state of the backup. It does no I/O.
-func (t *Tenant) Status() Status { return t.position.Status() }
+// GetStatus returns the state of the backup. It does no I/O.
+func (t *Tenant) GetStatus() Status { return t.position.GetStatus() }
 
 // BackupTxid returns the published position, which never decreases. It does no I/O.
 func (t *Tenant) BackupTxid() chain.Txid {
@@ -192,7 +192,7 @@ func (o manifestObserver) OnManifest(previous, current *manifest.Manifest, origi
 		t.tasks.Cancel()
 		return
 	}
-	if err := current.CheckUnderstood(); err != nil {
+	if err := current.CheckNoUnknownFields(); err != nil {
 		t.resources.NewLogger().Error(
 			"the tenant is not compacted, verified or expired until this node is upgraded", "error", err,
 		)

@@ -77,7 +77,7 @@ func (n *node) skipUnreadablePack() (d *database, packKeys []string) {
 	n.damageKeys(packKeys[:1], memstore.DamageUnreadable)
 	advanceClock(time.Hour)
 	n.writeSegments(d, 2, 2)
-	require.NotEmpty(n.t, d.tenant.Status().Lost)
+	require.NotEmpty(n.t, d.tenant.GetStatus().Lost)
 	return d, packKeys
 }
 

@@ -23,7 +23,7 @@ func TestLostArchiveDoesNotBlockTheRepairOfTheLatestPoint(t *testing.T) {
 			require.NoError(t, n.store.Damage(key, memstore.DamageDelete))
 		}
 		advanceClock(3 * time.Hour)
-		require.True(t, d.tenant.Status().Protected, "%d jobs failed", n.service.Stats().FailedJobCount)
+		require.True(t, d.tenant.GetStatus().Protected, "%d jobs failed", n.service.Stats().FailedJobCount)
 		n.requireAccurateStatus(d)
 	})
 }
@@ -47,7 +47,7 @@ func TestLossIsListedAfterARestartThatFollowsACancelledSnapshot(t *testing.T) {
 		n.restartProcess()
 		d.tenant.ReportRebuildFailure(nil)
 		advanceClock(time.Minute)
-		require.Empty(t, d.tenant.Status().Restorable)
+		require.Empty(t, d.tenant.GetStatus().Restorable)
 	})
 }
 
@@ -65,7 +65,7 @@ func TestDormantTenantIsRepairedWhenARestartReturnsItsFiles(t *testing.T) {
 		d.viewErr = nil
 		n.restartProcess()
 		advanceClock(time.Minute)
-		require.True(t, d.tenant.Status().Protected)
+		require.True(t, d.tenant.GetStatus().Protected)
 		n.requireExactRange(d, 2, 2)
 	})
 }
@@ -129,7 +129,7 @@ func TestDescriptorShortageDuringARepairLosesNoTransaction(t *testing.T) {
 		source.failureCount.Store(1)
 		d.tenant.RequestVerification()
 		advanceClock(time.Minute)
-		require.Empty(t, d.tenant.Status().Lost)
+		require.Empty(t, d.tenant.GetStatus().Lost)
 		n.requireAccurateStatus(d)
 	})
 }

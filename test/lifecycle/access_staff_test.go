@@ -64,7 +64,7 @@ func TestAuditRecordsOfAStoreOutageSurviveTheLossOfTheirNode(t *testing.T) {
 		f.refuseUploads("audit/")
 		f.requireSuccess(staff.ExecuteSQL(f.ctx, name, "DELETE FROM items"))
 		f.requireSuccess(staff.CreateToken(f.ctx, name, adminapi.TokenRequest{Access: adminapi.AccessOwner}))
-		f.takeDown(f.owner)
+		f.killNode(f.owner)
 		f.owner.Disk.Erase()
 		f.waitForFailover(f.owner)
 		// The replicas have the only copies, and those must be on their disks.
@@ -224,7 +224,7 @@ func TestAuditLogIsMergedAndExpiredAfterItsFirstNodeIsLostAndAnIdleClusterWrites
 	runWithSettings(t, settings, func(f *fixture) {
 		f.createTenant(3)
 		staff := f.NewClient(f.Machines[1], f.createStaffToken("ada", adminapi.RoleSupport))
-		f.takeDown(f.owner)
+		f.killNode(f.owner)
 		f.waitForFailover(f.owner)
 		for range 40 {
 			f.requireSuccess(staff.ExecuteSQL(f.ctx, name, "SELECT * FROM items"))

@@ -104,10 +104,10 @@ func TestDrainReassignsTheTenantsOfAnAbandonedStream(t *testing.T) {
 		f.createTenant(3)
 		abandoned := f.readManifest().Owner.Stream
 		f.refuseUploads("/manifest")
-		bringBack := f.takeDown(f.owner)
+		restartNode := f.killNode(f.owner)
 		f.owner.Disk.Erase() // The node has nothing of the tenant, so it does not load it.
 		time.Sleep(2 * config.Default().FailoverTimeout)
-		bringBack()
+		restartNode()
 		require.Equal(f.t, abandoned, f.readManifest().Owner.Stream)
 
 		waitForDrain := startCall(func() (adminapi.DrainResult, error) {
@@ -134,12 +134,12 @@ func TestDrainMovesATenantWhoseManifestWasMissingAtStartup(t *testing.T) {
 		original := f.readManifest()
 		owner := f.FindMachine(original.Owner.Stream.Node)
 		require.False(f.t, f.hasDatabaseFile(owner))
-		f.takeDown(f.owner)()
+		f.killNode(f.owner)()
 
 		f.deleteRegister(catalog.ManifestKey(f.id))
 		// The second restart finds the tenant only if the first one kept it in the index.
 		for range 2 {
-			f.takeDown(owner)()
+			f.killNode(owner)()
 			time.Sleep(3 * time.Minute)
 		}
 		f.putBackManifest(owner, original)
@@ -164,7 +164,7 @@ func TestDrainedNodeRefusesADelayedClaim(t *testing.T) {
 				recoverers <- machine
 			}
 		})))
-		bringBack := f.takeDown(f.owner)
+		restartNode := f.killNode(f.owner)
 		recoverer := <-recoverers
 		f.hook.Store(new(storeHook(func(*cluster.Machine, string, string) {})))
 		others := slices.DeleteFunc(slices.Clone(f.Machines[1:]), func(m *cluster.Machine) bool { return m == recoverer })
@@ -189,7 +189,7 @@ func TestDrainedNodeRefusesADelayedClaim(t *testing.T) {
 
 		resume()
 		require.Equal(f.t, others[0].ID, f.waitForFailover(f.owner).ID)
-		bringBack()
+		restartNode()
 		f.requireRowCount(f.admin, 3)
 	})
 }
@@ -201,15 +201,15 @@ func TestDrainMovesADetachedTenantWhoseManifestWasMissingAtStartup(t *testing.T)
 		f.refuseUploads("/manifest")
 		waitForDeletion := startCall(func() (adminapi.DeleteResult, error) { return f.admin.DeleteTenant(f.ctx, name) })
 		time.Sleep(2 * time.Second)
-		bringBack := f.takeDown(f.owner)
+		restartNode := f.killNode(f.owner)
 		require.Error(f.t, waitForDeletion())
 		f.owner.Disk.Erase()
 		f.refuseUploads()
 		original := f.readManifest()
 		f.deleteRegister(catalog.ManifestKey(f.id))
-		bringBack()
+		restartNode()
 		time.Sleep(3 * time.Minute) // The stream's index drops the tenants that have left.
-		f.takeDown(f.owner)()
+		f.killNode(f.owner)()
 		f.putBackManifest(f.owner, original)
 
 		f.requireSuccess(f.admin.DrainNode(f.ctx, f.owner.ID))
@@ -241,11 +241,11 @@ func TestFailedClaimOfADamagedTenantBlocksNoDrain(t *testing.T) {
 			runWithNodes(t, 4, func(f *fixture) {
 				f.createTenant(3)
 				f.damageOnlySnapshot()
-				bringBack := f.takeDown(f.owner)
+				restartNode := f.killNode(f.owner)
 				time.Sleep(time.Minute)
 				require.Equal(f.t, f.owner.ID, f.readManifest().Owner.Stream.Node)
 				require.NoError(f.t, f.drainWithTimeout(f.FindMachine(node)))
-				bringBack()
+				restartNode()
 				f.requireRowCount(f.admin, 3)
 				f.requireEmptyNode(f.FindMachine(node))
 			})
@@ -256,13 +256,13 @@ func TestFailedClaimOfADamagedTenantBlocksNoDrain(t *testing.T) {
 func TestDrainRefusesTheFilesOfATenantThatCannotBeClaimed(t *testing.T) {
 	runWithStandby(t, func(f *fixture, standby *cluster.Machine, _ string) {
 		// The standby's files end before a segment that is then lost.
-		bringBackStandby := f.takeDown(standby)
+		restartStandby := f.killNode(standby)
 		time.Sleep(30 * time.Second) // Another node replaces it as a log replica.
 		f.commit("INSERT INTO items VALUES (1)")
 		f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
 		f.damageObjects(emulator.DamageDelete, f.listKeys(manifest.KindSegment)...)
-		bringBackOwner := f.takeDown(f.owner)
-		bringBackStandby()
+		restartOwner := f.killNode(f.owner)
+		restartStandby()
 		time.Sleep(time.Minute)
 		require.Equal(f.t, f.owner.ID, f.readManifest().Owner.Stream.Node)
 		require.True(f.t, f.hasDatabaseFile(standby))
@@ -271,7 +271,7 @@ func TestDrainRefusesTheFilesOfATenantThatCannotBeClaimed(t *testing.T) {
 		f.requireCode(failure.Conflict, err)
 		require.ErrorContains(f.t, err, "accept-loss "+f.owner.ID)
 		require.True(f.t, f.hasDatabaseFile(standby))
-		bringBackOwner()
+		restartOwner()
 		f.waitForStatus()
 		f.requireSuccess(f.admin.SyncTenant(f.ctx, name))
 		require.NoError(f.t, f.drainWithTimeout(standby))
@@ -281,13 +281,13 @@ func TestDrainRefusesTheFilesOfATenantThatCannotBeClaimed(t *testing.T) {
 func TestDrainNamesTheSilentOwnerThatItsCopyWaitsFor(t *testing.T) {
 	runWithStandby(t, func(f *fixture, standby *cluster.Machine, _ string) {
 		f.refuseUploads("streams/" + f.owner.ID + "/") // No failover can end.
-		bringBack := f.takeDown(f.owner)
+		restartNode := f.killNode(f.owner)
 		err := f.drainWithTimeout(standby)
 		f.requireCode(failure.Unavailable, err)
 		require.ErrorContains(f.t, err, "its owner, node "+f.owner.ID)
 		require.NotEmpty(f.t, standby.ListFiles("retired/"))
 		f.refuseUploads()
-		bringBack()
+		restartNode()
 		f.waitForStatus()
 		require.NoError(f.t, f.drainWithTimeout(standby))
 		f.requireEmptyNode(standby)

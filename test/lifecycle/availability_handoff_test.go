@@ -65,7 +65,7 @@ func (f *fixture) requireRowsSurvive(expected int) {
 	require.NoError(f.t, f.checkEveryTxid())
 	owner := f.FindMachine(f.waitForStatus().Owner)
 	f.useOtherNode(owner)
-	defer f.takeDown(owner)()
+	defer f.killNode(owner)()
 	f.waitForFailover(owner)
 	f.requireRowCount(f.admin, expected+1)
 }

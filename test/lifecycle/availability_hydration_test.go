@@ -45,15 +45,15 @@ func (f *fixture) refuseDownloads(part string) {
 func (f *fixture) endStoreFaults() { require.NoError(f.t, f.Store.SetFaults(1)) }
 
 // failOverAndInsert kills owner, and adds a row on a successor that is not hydrated.
-func (f *fixture) failOverAndInsert(owner *cluster.Machine) (successor *cluster.Machine, bringBack func()) {
+func (f *fixture) failOverAndInsert(owner *cluster.Machine) (successor *cluster.Machine, restartNode func()) {
 	f.t.Helper()
-	bringBack = f.takeDown(owner)
+	restartNode = f.killNode(owner)
 	successor = f.waitForFailover(owner)
 	f.useOtherNode(f.owner, owner, successor)
 	f.waitForStatus()
 	f.requireSuccess(f.admin.ExecuteSQL(f.ctx, name, "INSERT INTO items VALUES (1)"))
 	require.False(f.t, f.waitForStatus().Hydrated)
-	return successor, bringBack
+	return successor, restartNode
 }
 
 // requireWholeDatabase waits until the tenant is hydrated and protected, and compares its backup with it.
@@ -81,7 +81,7 @@ func TestClaimServesBeforeItsHydrationWhichOutlastsAnOutageAndARestart(t *testin
 		_, err := f.admin.ExecuteSQL(f.ctx, name, bulkQuery)
 		f.requireCode(failure.Unavailable, err)
 
-		f.takeDown(successor)()
+		f.killNode(successor)()
 		f.requireRowCount(f.admin, 4)
 		status := f.waitForStatus()
 		require.Equal(f.t, []any{successor.ID, false, true}, []any{status.Owner, status.Hydrated, status.Protected})
@@ -135,7 +135,7 @@ func TestFailoverOntoADamagedBackupIsHydratedFromTheFormerOwner(t *testing.T) {
 		chunkKey := f.createLargeTenant()
 		f.insertRows(1) // Only the former owner's log has this commit, not its files.
 		f.refuseDownloads(secondChunk)
-		successor, bringBack := f.failOverAndInsert(f.owner)
+		successor, restartNode := f.failOverAndInsert(f.owner)
 		f.damageObjects(emulator.DamageDelete, chunkKey)
 		f.endStoreFaults()
 		time.Sleep(5 * time.Minute)
@@ -147,7 +147,7 @@ func TestFailoverOntoADamagedBackupIsHydratedFromTheFormerOwner(t *testing.T) {
 		}
 		require.Less(f.t, len(f.readManifest().Generations), 5)
 
-		bringBack()
+		restartNode()
 		f.requireWholeDatabase(5)
 		require.Equal(f.t, successor.ID, f.waitForStatus().Owner)
 		f.requireRecoveredTxids(5, 6, 7)
@@ -160,13 +160,13 @@ func TestSecondFailureDuringHydrationLosesNothing(t *testing.T) {
 			runWithOptions(t, cluster.Options{Settings: config.Default(), NodeCount: 5}, func(f *fixture) {
 				chunkKey := f.createLargeTenant()
 				f.refuseDownloads(secondChunk)
-				second, bringBack := f.failOverAndInsert(f.owner)
+				second, restartNode := f.failOverAndInsert(f.owner)
 				time.Sleep(time.Minute) // The second owner replaces its lost log replica.
 				f.failOverAndInsert(second)
 				second.Disk.Erase()
 				if backup == "damaged" {
 					f.damageObjects(emulator.DamageDelete, chunkKey)
-					bringBack()
+					restartNode()
 				}
 				f.endStoreFaults()
 				f.requireWholeDatabase(5)
@@ -182,12 +182,12 @@ func TestRebuildIsHydratedFromItsRetiredFilesIfTheBackupIsDamaged(t *testing.T) 
 		f.insertRows(2)
 		f.requireSuccess(f.admin.SnapshotTenant(f.ctx, name))
 		keys, paths := f.listKeys(manifest.KindSnapshot), f.owner.ListFiles("tenants/"+f.id.String()+"/database")
-		bringBack := f.takeDown(f.owner)
+		restartNode := f.killNode(f.owner)
 		f.damageObjects(emulator.DamageDelete, earlierKey, keys[1])
 		for _, path := range paths {
 			require.NoError(f.t, f.owner.Disk.RestoreFile(image, path))
 		}
-		bringBack()
+		restartNode()
 		f.requireRowCount(f.admin, 5)
 		f.requireWholeDatabase(5)
 		f.requireRecoveredTxids(5, 6, 7)
@@ -221,7 +221,7 @@ func TestVerifyOfASparseCopyReturnsAfterItsRepair(t *testing.T) {
 		f.requireSuccess(f.admin.CompactTenant(f.ctx, name)) // The inputs of the merge can repair its output.
 		f.damageObjects(emulator.DamageFlip, f.listKeys(manifest.KindSegment)[0])
 		f.refuseUploads("/segments/")
-		f.takeDown(f.owner)
+		f.killNode(f.owner)
 		f.useOtherNode(f.owner, f.waitForFailover(f.owner))
 		time.Sleep(5 * time.Minute)
 		require.False(f.t, f.waitForStatus().Hydrated)
@@ -241,7 +241,7 @@ func TestDeletedTenantIsNotHydratedAfterAFailover(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createTenant(1)
 		f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
-		f.takeDown(f.owner)
+		f.killNode(f.owner)
 		f.waitForFailover(f.owner)
 		require.False(f.t, f.waitForStatus().Hydrated)
 		f.requireSuccess(f.admin.RestoreTenant(f.ctx, name, chain.Point{}))

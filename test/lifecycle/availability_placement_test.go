@@ -114,7 +114,7 @@ func TestFailoverLeavesAClaimerWhoseDiskHangs(t *testing.T) {
 		tenants := f.createTenants(12, f.owner)
 		resume := f.hangSyncs(f.Machines[1], "/log/")
 		defer resume()
-		defer f.takeDown(f.owner)()
+		defer f.killNode(f.owner)()
 		time.Sleep(time.Minute)
 		for _, tenant := range tenants {
 			f.requireSuccess(f.admin.ExecuteSQL(f.ctx, tenant, "INSERT INTO items VALUES (1)"))
@@ -138,7 +138,7 @@ func TestStandbyWhoseHydrationStallsIsReplaced(t *testing.T) {
 	runWithStandby(t, func(f *fixture, first *cluster.Machine, _ string) {
 		f.admin = f.connect(f.owner)
 		f.refuseDownloads(secondChunk)
-		f.takeDown(first)
+		f.killNode(first)
 		stalled := f.waitForStandby(first)
 		rule := emulator.Rule{Fault: emulator.FaultUnavailable, Method: "GET", KeyContains: secondChunk, Client: stalled.ID}
 		require.NoError(f.t, f.Store.SetFaults(1, rule))
@@ -153,10 +153,10 @@ func TestStandbyWhoseHydrationStallsIsReplaced(t *testing.T) {
 func TestReturningNodeGetsTenantsExceptThoseAnOperatorPlaced(t *testing.T) {
 	runWithNodes(t, 3, func(f *fixture) {
 		tenants, placed := f.createTenants(36, nil), f.Machines[1]
-		bringBack := f.takeDown(f.owner)
+		restartNode := f.killNode(f.owner)
 		f.writeThrough(f.Machines[2:], tenants)
 		runConcurrently(tenants[:18], func(tenant string) { f.requireSuccess(f.admin.MoveTenant(f.ctx, tenant, placed.ID)) })
-		bringBack()
+		restartNode()
 		for range 12 {
 			f.writeThrough(f.Machines[2:], tenants)
 			time.Sleep(10 * time.Second)

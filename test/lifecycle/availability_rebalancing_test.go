@@ -16,7 +16,7 @@ import (
 func (f *fixture) holdRebalancingMove(holdTime time.Duration) (tenantName string) {
 	target := f.Machines[0]
 	f.useOtherNode(target)
-	restartTarget := f.takeDown(target)
+	restartTarget := f.killNode(target)
 	time.Sleep(time.Minute)
 	f.createTenants(45, nil)
 	var firstRead sync.Once

@@ -48,7 +48,7 @@ func TestFailoverCompletesOnASlowStore(t *testing.T) {
 		f.delayStoreResponses(slowRequestLatency)
 		f.requireSuccess(f.admin.ExecuteSQL(f.ctx, name, "INSERT INTO items VALUES (1)"))
 		startTime := time.Now()
-		f.takeDown(f.owner)
+		f.killNode(f.owner)
 		f.requireRowCount(f.admin, 4)
 		f.requireRoundTrips(startTime, 36)
 		require.NoError(f.t, f.checkEveryTxid())
@@ -97,7 +97,7 @@ func TestRestartAndDrainCompleteOnASlowStore(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createTenant(3)
 		f.delayStoreResponses(slowRequestLatency)
-		f.takeDown(f.owner)()
+		f.killNode(f.owner)()
 		f.requireRowCount(f.admin, 3)
 		drained := f.FindMachine(f.readManifest().Owner.Stream.Node)
 		f.useOtherNode(drained)

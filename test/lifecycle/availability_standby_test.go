@@ -53,10 +53,10 @@ func TestRestartedStandbyClaimsItsTenantWithoutADownload(t *testing.T) {
 	runWithStandby(t, func(f *fixture, standby *cluster.Machine, _ string) {
 		f.refuseDownloads("/snapshots/")
 		f.insertRows(2)
-		f.takeDown(standby)()
+		f.killNode(standby)()
 		time.Sleep(20 * time.Second)
 		f.insertRows(2)
-		f.takeDown(f.owner)
+		f.killNode(f.owner)
 		require.Equal(f.t, standby.ID, f.waitForFailover(f.owner).ID)
 		f.requireSuccess(f.admin.ExecuteSQL(f.ctx, name, bulkQuery))
 		f.endStoreFaults()
@@ -80,7 +80,7 @@ func TestRestartOfTheOwnerKeepsBothCopiesAndAnIdleStandbyMakesNoRequest(t *testi
 	runWithStandby(t, func(f *fixture, standby *cluster.Machine, _ string) {
 		f.insertRows(1)
 		readCount := f.countRequests(f.owner, "/snapshots/")
-		f.takeDown(f.owner)()
+		f.killNode(f.owner)()
 		f.requireRowCount(f.admin, 4)
 		time.Sleep(time.Minute)
 		require.Zero(f.t, readCount.Load())
@@ -97,7 +97,7 @@ func TestStandbyIsReplacedWhenItsNodeDrainsOrFails(t *testing.T) {
 		f.requireSuccess(f.admin.DrainNode(f.ctx, first.ID))
 		f.requireEmptyNode(first)
 		second := f.waitForStandby(first)
-		f.takeDown(second)
+		f.killNode(second)
 		require.Len(f.t, f.listDatabaseFiles(f.waitForStandby(second), "tenants"), 1)
 	})
 }
@@ -123,7 +123,7 @@ func TestBusyTenantHasAStandbyInAnotherFailureDomainUntilItsLoadEnds(t *testing.
 			settings := machine.GetSettings()
 			settings.FailureDomain = []string{"a", "a", "b", "a"}[index]
 			machine.SetSettings(settings)
-			f.takeDown(machine)()
+			f.killNode(machine)()
 		}
 		f.createTenant(3)
 		time.Sleep(time.Minute)

@@ -43,7 +43,7 @@ func TestListingReadsOnlyTheTenantsThatNoNodeServes(t *testing.T) {
 				Name: status.Name, ID: status.ID, Owner: status.Owner, CreatedAt: status.CreatedAt, DeletedAt: status.DeletedAt,
 			}, entry)
 		}
-		defer f.takeDown(f.owner)()
+		defer f.killNode(f.owner)()
 		entries, err = f.connect(f.Machines[1]).ListTenants(f.ctx, true)
 		require.NoError(f.t, err)
 		assert.Len(f.t, entries, len(tenants), "the store has those of a silent owner")
@@ -83,7 +83,7 @@ func TestLiveTenantsAreFoundDuringAStoreOutage(t *testing.T) {
 func TestQueryNamesAFailedNodeUntilItsTenantsHaveOwners(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		tenants := f.createTenants(10, f.owner)
-		defer f.takeDown(f.owner)()
+		defer f.killNode(f.owner)()
 		incompleteCount := 0
 		for endTime := time.Now().Add(time.Minute); time.Now().Before(endTime); time.Sleep(100 * time.Millisecond) {
 			if names, missingNodes := f.queryNames(f.Machines[1], adminapi.TenantQuery{}); len(missingNodes) == 0 {

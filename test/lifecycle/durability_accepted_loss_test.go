@@ -74,7 +74,7 @@ func TestCrashWhileCommittingAGapAddsItOnce(t *testing.T) {
 			runScenario(t, func(f *fixture) {
 				f.createTenant(3)
 				defer f.commitUnpublishedRow()()
-				f.takeDown(f.owner)
+				f.killNode(f.owner)
 				f.loseDisks(f.Machines[1:])
 				hasCrashed := f.runAfterPut(fmt.Sprint(f.id, "/manifest.", copyIndex), (*cluster.Machine).Kill)
 				f.acceptLoss(f.owner)
@@ -100,12 +100,12 @@ func TestFormerOwnerRetiresAFileWithLostCommits(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createTenant(3)
 		unblock := f.commitUnpublishedRow()
-		bringBack := f.takeDown(f.owner)
+		restartNode := f.killNode(f.owner)
 		unblock()
 		f.loseDisks(f.Machines[1:])
 		f.acceptLoss(f.owner)
 		f.requireGaps(3, 1)
-		bringBack()
+		restartNode()
 		f.waitForRetiredFile(f.owner)
 		f.requireQuarantineProblem(f.owner, 2) // The other one is the log.
 	})
@@ -116,9 +116,9 @@ func TestAcceptLossFreesATenantOfAnObsoleteStreamWithoutAnIndex(t *testing.T) {
 		f.createTenant(3)
 		obsolete := f.readManifest().Owner.Stream
 		f.refuseUploads("/manifest")
-		bringBack := f.takeDown(f.owner)
+		restartNode := f.killNode(f.owner)
 		time.Sleep(2 * config.Default().FailoverTimeout)
-		bringBack()
+		restartNode()
 		f.deleteRegister(pack.IndexKey(obsolete))
 		for _, machine := range f.Machines {
 			machine.Kill() // This ends the claims that have read the index.
@@ -138,7 +138,7 @@ func TestGapExpiresWithTheGenerationBeforeIt(t *testing.T) {
 		settings.Retention = time.Minute
 		for _, machine := range f.Machines {
 			machine.SetSettings(settings)
-			f.takeDown(machine)()
+			f.killNode(machine)()
 		}
 		f.createTenant(3)
 		f.loseDisks(f.Machines)
@@ -184,7 +184,7 @@ func TestLogBelowAGapRepairsAPackAfterARestart(t *testing.T) {
 		key := f.listKeys(manifest.KindPack)[1]
 		f.loseLogReplicas()
 		f.damageObjects(emulator.DamageDelete, key)
-		f.takeDown(f.owner)()
+		f.killNode(f.owner)()
 		f.refuseUploads()
 		f.waitUntil(f.checkEveryTxid)
 	})
@@ -218,13 +218,13 @@ func TestFormerOwnerRetiresTheRecordsOfALostPack(t *testing.T) {
 		key := f.listKeys(manifest.KindPack)[2]
 		f.refuseUploads("/segments/")
 		time.Sleep(30 * time.Second) // The stream index covers the packs.
-		bringBack := f.takeDown(f.owner)
+		restartNode := f.killNode(f.owner)
 		f.damageObjects(emulator.DamageDelete, key)
 		f.loseDisks(f.Machines[1:])
 		f.acceptLoss(f.owner)
 		f.refuseUploads()
 		f.requireRowCount(f.admin, 1)
-		bringBack()
+		restartNode()
 		f.waitUntilFilesAreRemoved(f.owner)
 
 		f.requireQuarantineProblem(f.owner, 1)
@@ -264,19 +264,19 @@ func (f *fixture) requirePackInGapIsKept(isAbandoned bool) {
 	settings.Retention, settings.GCGrace = 10*time.Minute, time.Second
 	for _, machine := range f.Machines {
 		machine.SetSettings(settings)
-		f.takeDown(machine)()
+		f.killNode(machine)()
 	}
 	f.createTenant(3)
 	keys := f.listKeys(manifest.KindPack)
 	f.refuseUploads("/segments/")
 	time.Sleep(30 * time.Second) // The stream index covers the packs.
-	bringBack := f.takeDown(f.owner)
+	restartNode := f.killNode(f.owner)
 	f.owner.Disk.Erase()
 	f.damageObjects(emulator.DamageDelete, keys[2])
 	f.loseDisks(f.Machines[1:])
 	f.acceptLoss(f.owner)
 	if !isAbandoned {
-		bringBack()
+		restartNode()
 	}
 	f.refuseUploads()
 	f.requireRowCount(f.admin, 1)

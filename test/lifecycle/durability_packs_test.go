@@ -30,11 +30,11 @@ func TestReplicasReplaceAPackThatIsLostWithItsOwnersDisk(t *testing.T) {
 					}
 					time.Sleep(30 * time.Second)
 					require.Zero(f.t, f.readManifest().Compacted.Txid)
-					bringBack := f.takeDown(f.owner)
+					restartNode := f.killNode(f.owner)
 					f.owner.Disk.Erase()
 					f.damageObjects(action, keys[1:]...)
 					if isRestarted {
-						bringBack()
+						restartNode()
 					}
 					f.requireRowCount(f.admin, 3)
 					f.waitUntilNothingIsLost()
@@ -68,10 +68,10 @@ func TestIndexRolledBackPastCollectedPacksIsSealedFromTheLog(t *testing.T) {
 				time.Sleep(20 * time.Second)
 				f.insertRows(2)
 				time.Sleep(10 * time.Second)
-				bringBack := f.takeDown(f.owner)
+				restartNode := f.killNode(f.owner)
 				rollBack()
 				time.Sleep(6 * time.Second)
-				bringBack()
+				restartNode()
 				f.requireRowCount(f.admin, 14)
 				f.waitUntilNothingIsLost()
 			})
@@ -122,7 +122,7 @@ func TestDrainRefusesASealedReplicaThatHasALostPack(t *testing.T) {
 		keys := f.listKeys(manifest.KindPack)
 		time.Sleep(30 * time.Second) // The stream index covers the packs.
 		f.refuseUploads(append(keys, "/segments/", "/snapshots/")...)
-		f.takeDown(f.owner)
+		f.killNode(f.owner)
 		successor := f.waitForFailover(f.owner)
 		time.Sleep(time.Minute)
 		f.damageObjects(emulator.DamageDelete, keys...)

@@ -56,7 +56,7 @@ func TestReplicasReplaceALargeTransactionThatIsLostWithItsOwnersDisk(t *testing.
 					f.fillLogFiles()
 					keys := f.listKeys(manifest.KindSegment)
 					require.NotEmpty(f.t, keys)
-					f.takeDown(f.owner)
+					f.killNode(f.owner)
 					f.owner.Disk.Erase()
 					f.damageObjects(action, keys...)
 					f.requireRowCount(f.admin, rowCount)
@@ -93,7 +93,7 @@ func TestRestartedReplicasKeepTheirUncompactedFrames(t *testing.T) {
 					f.restartCleanly(machine, time.Second) // It loads what it has kept.
 					time.Sleep(10 * time.Second)
 				}
-				f.takeDown(f.owner)
+				f.killNode(f.owner)
 				f.owner.Disk.Erase()
 				f.damageObjects(emulator.DamageDelete, keys[1:]...)
 				f.requireRowCount(f.admin, 3)
@@ -113,10 +113,10 @@ func (f *fixture) listReplicaHolders() []*cluster.Machine {
 func TestRestartedReplicaDiscardsItsEarlierFramesAfterCompaction(t *testing.T) {
 	runWithNodes(t, 3, func(f *fixture) {
 		f.createTenant(3)
-		bringBack := f.takeDown(f.Machines[1])
+		restartNode := f.killNode(f.Machines[1])
 		f.insertRows(1)
 		time.Sleep(20 * time.Second)
-		bringBack()
+		restartNode()
 		time.Sleep(20 * time.Second)
 		firstLog := fmt.Sprintf("replicas/%s-0000000001-0000000001/%020d", f.owner.ID, 0)
 		require.NotEmpty(f.t, f.Machines[1].ListFiles(firstLog))
@@ -133,9 +133,9 @@ func TestReplicasReplaceAPackOfAnEarlierEpochOfAReopenedStream(t *testing.T) {
 		f.restartCleanly(f.owner, time.Second)
 		time.Sleep(70 * time.Second) // The replicas have checked the packs, and wait for their longest delay.
 		f.damageObjects(emulator.DamageDelete, keys[1:]...)
-		bringBack := f.takeDown(f.owner)
+		restartNode := f.killNode(f.owner)
 		f.owner.Disk.Erase()
-		bringBack()
+		restartNode()
 		time.Sleep(15 * time.Second)
 		f.requireSuccess(f.restorePoint(chain.AtTxid(4)))
 		f.requireRowCount(f.admin, 3)
@@ -286,15 +286,15 @@ func TestDrainOfAReplicaWithALostIndexWaitsOnlyForCompaction(t *testing.T) {
 				f.createTenant(3)
 				former, drained := f.readManifest().Owner.Stream, f.Machines[1]
 				f.refuseUploads("/segments/")
-				bringBack := f.takeDown(f.owner)
+				restartNode := f.killNode(f.owner)
 				if f.waitForFailover(f.owner) == drained {
 					drained = f.Machines[2]
 				}
-				bringBack()
+				restartNode()
 				time.Sleep(time.Minute)
 				f.deleteRegister(pack.IndexKey(former))
 				if isRestarted {
-					f.takeDown(drained)()
+					f.killNode(drained)()
 				}
 				f.requireDrainConflict(drained, "replicas/"+f.owner.ID)
 

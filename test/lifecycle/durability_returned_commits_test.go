@@ -30,13 +30,13 @@ func TestPackThatReturnsAfterAnAcceptedLossRestoresItsTxids(t *testing.T) {
 					if isIndexed {
 						time.Sleep(30 * time.Second)
 					}
-					putBack, bringBack := f.saveObjects(keys[2]), f.takeDown(f.owner)
+					putBack, restartNode := f.saveObjects(keys[2]), f.killNode(f.owner)
 					f.owner.Disk.Erase()
 					f.damageObjects(emulator.DamageDelete, keys[2])
 					f.loseDisks(f.Machines[1:])
 					f.acceptLoss(f.owner)
 					if !isAbandoned {
-						bringBack()
+						restartNode()
 					}
 					f.refuseUploads()
 					f.requireRowCount(f.admin, 1)
@@ -148,7 +148,7 @@ func TestDiskThatReturnsAfterTheRecoveryOfAGapRetiresNoRecords(t *testing.T) {
 		f.createTenant(3)
 		key := f.listKeys(manifest.KindPack)[2]
 		time.Sleep(30 * time.Second) // The stream index covers the packs.
-		putBack, bringBack := f.saveObjects(key), f.takeDown(f.owner)
+		putBack, restartNode := f.saveObjects(key), f.killNode(f.owner)
 		f.damageObjects(emulator.DamageDelete, key)
 		f.loseDisks(f.Machines[1:])
 		f.acceptLoss(f.owner)
@@ -157,7 +157,7 @@ func TestDiskThatReturnsAfterTheRecoveryOfAGapRetiresNoRecords(t *testing.T) {
 		putBack()
 		f.requireRecoveredGap()
 
-		bringBack()
+		restartNode()
 		time.Sleep(2 * time.Minute)
 		for _, path := range f.owner.ListFiles("retired") {
 			require.NotContains(f.t, path, ".records")

@@ -330,8 +330,8 @@ func (f *fixture) holdSnapshotReads(action func()) {
 	})))
 }
 
-// takeDown kills the node on machine, and returns a function that starts it again.
-func (f *fixture) takeDown(machine *cluster.Machine) (bringBack func()) {
+// killNode kills the node on machine, and returns a function that starts it again.
+func (f *fixture) killNode(machine *cluster.Machine) (restartNode func()) {
 	release := machine.KeepDown()
 	machine.Kill()
 	return func() {

@@ -159,7 +159,7 @@ func TestInitialCopyResumesAfterARestartOfItsNode(t *testing.T) {
 		incomplete.IsStaged, incomplete.IsResync = true, true
 		f.requireCode(failure.SourceDiverged, getCallError(f.admin.SendBatch(f.ctx, a.newBatch(incomplete))))
 
-		f.takeDown(f.FindMachine(first.Node))()
+		f.killNode(f.FindMachine(first.Node))()
 		f.requireCode(failure.NotFound, f.admin.StagePages(f.ctx, sourceapi.StagedPages{Session: first}))
 		a.register()
 		f.requireCode(failure.SourceFenced, f.admin.StagePages(f.ctx, sourceapi.StagedPages{Session: first}))

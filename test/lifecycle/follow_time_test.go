@@ -19,9 +19,9 @@ func TestOnlyTheAgentClosesTheTimeOfAFollowedTenant(t *testing.T) {
 	for eventName, runEvent := range map[string]func(*scriptedAgent){
 		"heartbeat packs": func(*scriptedAgent) {},
 		"move":            func(a *scriptedAgent) { a.moveTenant(a.Machines[1]) },
-		"restart":         func(a *scriptedAgent) { a.takeDown(a.owner)() },
+		"restart":         func(a *scriptedAgent) { a.killNode(a.owner)() },
 		"failover": func(a *scriptedAgent) {
-			a.takeDown(a.owner)
+			a.killNode(a.owner)
 			a.waitForFailover(a.owner)
 		},
 		"compaction and snapshot": func(a *scriptedAgent) {
@@ -107,7 +107,7 @@ func TestResyncListsItsPeriodWhetherOrNotAPageDiffers(t *testing.T) {
 		watermark := a.closeTime()
 		a.changeFile("INSERT INTO items VALUES (1)")
 		missed := sleepAround()
-		a.takeDown(a.owner)() // The next process learns the watermark from the store.
+		a.killNode(a.owner)() // The next process learns the watermark from the store.
 		a.waitForStatus()
 		a.register()
 		a.resync(0)
@@ -177,12 +177,12 @@ func TestTimeOfALostCapturedCommitIsRefused(t *testing.T) {
 		time.Sleep(time.Minute)
 		unblock := a.owner.BlockStore()
 		a.deliverSpool()
-		bringBack := a.takeDown(a.owner)
+		restartNode := a.killNode(a.owner)
 		a.owner.Disk.Erase()
 		unblock()
 		a.loseDisks(a.Machines[1:])
 		a.acceptLoss(a.owner)
-		bringBack()
+		restartNode()
 		a.waitForStatus()
 		require.Equal(t, failure.SourceDiverged, a.sendReport(sourceapi.FileReport{Watermark: chain.Now()}).Error.Code)
 		a.requireTime(watermark, 1)

@@ -107,7 +107,7 @@ func TestSharedForkSurvivesEveryChangeOfItsSourceAndIsDeletedOnTime(t *testing.T
 		require.True(f.t, f.readManifest().IsTombstone())
 
 		f.requireSuccess(f.admin.MoveTenant(f.ctx, "copy", f.Machines[1].ID))
-		f.takeDown(f.Machines[1])
+		f.killNode(f.Machines[1])
 		f.waitForFailover(f.Machines[1])
 		f.requireExactFork(fork)
 		require.Empty(f.t, f.listKeysWithPrefix(fork.ID.KeyPrefix()+"snapshots/"))
@@ -190,7 +190,7 @@ func TestSharedForkReadsItsSourceAfterARepair(t *testing.T) {
 		fork := f.createFork(name, "copy", "1h")
 		f.damageObjects(emulator.DamageDelete, f.listKeys(manifest.KindSnapshot)...)
 		f.requireSuccess(f.admin.VerifyTenant(f.ctx, name))
-		f.takeDown(f.FindMachine(fork.Owner))()
+		f.killNode(f.FindMachine(fork.Owner))()
 		f.requireExactFork(fork)
 	})
 }
@@ -238,11 +238,11 @@ func TestAcknowledgedForkSurvivesACrashBeforeItsNameIsRecorded(t *testing.T) {
 		f.refuseUploads(fork.ID.KeyPrefix())
 		f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
 		f.requireSuccess(f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{}))
-		bringBack := f.takeDown(f.FindMachine(fork.Owner))
+		restartNode := f.killNode(f.FindMachine(fork.Owner))
 		f.id = fork.ID
 		f.refuseUploads()
 		f.markNamePending()
-		bringBack()
+		restartNode()
 		f.requireSuccess(f.admin.ExecuteSQL(f.ctx, "copy", "INSERT INTO items VALUES (1)"))
 		f.requireExactFork(fork)
 	})
@@ -259,11 +259,11 @@ func TestAcknowledgedForkSurvivesTheExpiryOfItsSourceBeforeItsNameIsRecorded(t *
 		f.refuseUploads(fork.ID.KeyPrefix())
 		time.Sleep(2 * time.Minute)
 		require.True(f.t, f.readManifest().IsTombstone())
-		bringBack := f.takeDown(f.FindMachine(fork.Owner))
+		restartNode := f.killNode(f.FindMachine(fork.Owner))
 		f.id = fork.ID
 		f.refuseUploads()
 		f.markNamePending()
-		bringBack()
+		restartNode()
 		f.requireSuccess(f.admin.ExecuteSQL(f.ctx, "copy", "INSERT INTO items VALUES (1)"))
 		f.requireExactFork(fork)
 	})
@@ -280,7 +280,7 @@ func TestExpiredSourceReleasesItsObjectsAfterADrainAndARestart(t *testing.T) {
 		require.True(f.t, f.readManifest().IsTombstone())
 		f.requireSuccess(f.admin.DrainNode(f.ctx, f.owner.ID))
 		require.NotEqual(f.t, f.owner.ID, f.readManifest().Owner.Stream.Node)
-		f.takeDown(f.FindMachine(f.readManifest().Owner.Stream.Node))()
+		f.killNode(f.FindMachine(f.readManifest().Owner.Stream.Node))()
 		f.requireExactFork(fork)
 		_, err := f.admin.ResetFork(f.ctx, "copy", chain.Point{})
 		f.requireCode(failure.PointExpired, err)
@@ -330,7 +330,7 @@ func TestDamageToSharedObjectsReachesEveryFork(t *testing.T) {
 				f.waitForForkStatus("sparse", func(status adminapi.TenantStatus) bool { return !status.Hydrated })
 				f.requireExactFork(complete) // The export reads every page.
 				f.damageObjects(emulator.DamageDelete, f.listKeysWithPrefix(f.id.KeyPrefix()+"snapshots/")...)
-				f.takeDown(f.Machines[2])() // This empties its block cache.
+				f.killNode(f.Machines[2])() // This empties its block cache.
 
 				f.waitForForkStatus("complete", func(status adminapi.TenantStatus) bool {
 					return !status.Shared && status.Protected && status.SnapshotPendingSince == nil

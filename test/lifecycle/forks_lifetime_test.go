@@ -169,7 +169,7 @@ func TestChainOfAHundredSharedForksSurvivesItsSourcesAndAFailoverAndThenLeavesNo
 
 		owner := f.FindMachine(leaf.Owner)
 		f.useOtherNode(owner)
-		f.takeDown(owner)
+		f.killNode(owner)
 		owner.Disk.Erase()
 		f.waitForForkStatus(leaf.Name, func(status adminapi.TenantStatus) bool { return status.Owner != owner.ID })
 		live := f.requireExactFork(leaf)

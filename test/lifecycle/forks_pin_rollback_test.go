@@ -41,7 +41,7 @@ func TestExpiryKeepsTheBaseOfAForkWhosePinWasRolledBack(t *testing.T) {
 					f.refuseUploads(refuseClaims.KeyContains, catalog.GetBoundPrefix(f.id), catalog.WitnessKey(f.id))
 					f.loseMachine(fork.Owner)
 					time.Sleep(20 * time.Second) // It may have been a log replica of the source's owner.
-					restartNode := f.takeDown(f.owner)
+					restartNode := f.killNode(f.owner)
 					rollBack()
 					require.NoError(f.t, f.Store.SetFaults(1, refuseClaims))
 					restartNode()

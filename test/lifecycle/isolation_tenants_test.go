@@ -158,7 +158,7 @@ func TestUnshippedTransactionDoesNotKeepTheLogOfOtherTenants(t *testing.T) {
 func TestUnshippedTransactionDoesNotBlockTheFailoverOfOtherTenants(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.commitUnshippableTransaction()
-		f.takeDown(f.owner)
+		f.killNode(f.owner)
 		time.Sleep(time.Minute)
 		require.NoError(f.t, f.insertBytes(neighbor, 1))
 		require.NoError(f.t, f.checkEveryTxid())
@@ -179,7 +179,7 @@ func TestTransactionUnderTheStreamIsRewrittenAndThenDeleted(t *testing.T) {
 				}
 				if hasFailover {
 					former := f.owner
-					f.takeDown(former)
+					f.killNode(former)
 					f.waitForFailover(former)
 				}
 				time.Sleep(time.Minute)

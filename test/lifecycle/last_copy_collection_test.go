@@ -26,14 +26,14 @@ func TestOfferDoesNotOverwriteTheOnlyCopyOfALostPoint(t *testing.T) {
 		f.createTenant(3)
 		time.Sleep(2 * config.Default().IdleTimeout) // The files are checkpointed at txid 4.
 		f.insertRows(2)
-		bringBack := f.takeDown(f.owner)
+		restartNode := f.killNode(f.owner)
 		f.waitForFailover(f.owner)
 		f.waitForStatus()
 		f.insertRows(1)
 		f.damageOnlySnapshot()
 		f.requireSuccess(f.admin.VerifyTenant(f.ctx, name))
 		require.Error(f.t, f.checkTxids(6))
-		bringBack()
+		restartNode()
 		f.requireRecoveredTxids(4, 5, 6)
 	})
 }
@@ -46,7 +46,7 @@ func TestRebuildKeepsFilesThatAreRolledBackDuringItsDownload(t *testing.T) {
 		f.insertRows(2)
 		f.requireSuccess(f.admin.SnapshotTenant(f.ctx, name))
 		paths := f.owner.ListFiles("tenants/" + f.id.String() + "/database")
-		bringBack := f.takeDown(f.owner)
+		restartNode := f.killNode(f.owner)
 		f.damageObjects(emulator.DamageDelete, snapshotKey)
 		require.NoError(f.t, f.owner.Disk.FlipByte(f.listDatabaseFiles(f.owner, "tenants")[0]+".hashes", 1))
 		f.holdSnapshotReads(func() {
@@ -54,7 +54,7 @@ func TestRebuildKeepsFilesThatAreRolledBackDuringItsDownload(t *testing.T) {
 				assert.NoError(f.t, f.owner.Disk.RestoreFile(image, path))
 			}
 		})
-		bringBack()
+		restartNode()
 		f.requireRowCount(f.admin, 5)
 		// The collector waits for the compaction of the log, whose scheduled time depends on the random tenant id.
 		f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
@@ -92,7 +92,7 @@ func TestUnprovedCopyIsCollectedOnceItsPointExpires(t *testing.T) {
 		f.createUnrecoverablePoint()
 		f.requireRetiredTxid(f.owner, 4)
 		f.requireQuarantineProblem(f.owner, 1)
-		f.takeDown(f.owner)()
+		f.killNode(f.owner)()
 		time.Sleep(settings.Retention)
 		f.waitUntilFilesAreRemoved(f.owner)
 	})
@@ -101,11 +101,11 @@ func TestUnprovedCopyIsCollectedOnceItsPointExpires(t *testing.T) {
 func TestFileThatAnEarlierReleaseSalvagedStaysAndBlocksADrain(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createTenant(1)
-		bringBack, files := f.takeDown(f.owner), f.owner.Disk.NewProcess(nil)
+		restartNode, files := f.killNode(f.owner), f.owner.Disk.NewProcess(nil)
 		path := filepath.Join(f.owner.GetSettings().DataDir, "salvaged", f.id.String()+"-1-abcdefgh.sqlite")
 		require.NoError(f.t, vfs.CreateDirectory(files, filepath.Dir(path)))
 		require.NoError(f.t, vfs.WriteFile(files, path, []byte("database")))
-		bringBack()
+		restartNode()
 		f.requireQuarantineProblem(f.owner, 1)
 		_, err := f.admin.DrainNode(f.ctx, f.owner.ID)
 		require.ErrorContains(f.t, err, path)
@@ -116,11 +116,11 @@ func TestFileThatAnEarlierReleaseSalvagedStaysAndBlocksADrain(t *testing.T) {
 
 func TestProofThatTimesOutDeletesNothing(t *testing.T) {
 	runScenario(t, func(f *fixture) {
-		_, bringBack := f.createLostPoint()
+		_, restartNode := f.createLostPoint()
 		f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
 		f.requireSuccess(f.admin.DeleteTenant(f.ctx, name)) // A deleted tenant's points are retained too.
 		f.refuseDownloads("/snapshots/")
-		bringBack()
+		restartNode()
 		f.waitForRetiredFile(f.owner)
 		f.endStoreFaults()
 		f.requireRecoveredTxids(4)
@@ -131,9 +131,9 @@ func TestReadErrorDoesNotDiscardARetiredLog(t *testing.T) {
 	for subtest, readErr := range map[string]error{"EMFILE": syscall.EMFILE, "EACCES": syscall.EACCES, "EIO": syscall.EIO} {
 		t.Run(subtest, func(t *testing.T) {
 			runScenario(t, func(f *fixture) {
-				bringBack := f.leaveOnlyCopyInOwnersLog()
+				restartNode := f.leaveOnlyCopyInOwnersLog()
 				failureCount := f.failReadsOfRetiredLog(readErr)
-				bringBack()
+				restartNode()
 				time.Sleep(20 * time.Second)
 				require.Greater(f.t, failureCount.Load(), int64(1))
 				f.fileHook.Store(nil)
@@ -164,10 +164,10 @@ func (f *fixture) failReadsOfRetiredLog(readErr error) *atomic.Int64 {
 func TestUnreadableRetiredLogDoesNotDelayADrainIfTheStoreHasItsRecords(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createTenant(3)
-		bringBack := f.takeDown(f.owner)
+		restartNode := f.killNode(f.owner)
 		f.waitForFailover(f.owner)
 		failureCount := f.failReadsOfRetiredLog(syscall.EIO)
-		bringBack()
+		restartNode()
 		startTime := time.Now()
 		f.requireSuccess(f.admin.DrainNode(f.ctx, f.owner.ID))
 		require.Less(f.t, time.Since(startTime), time.Minute) // The clock is simulated.
@@ -177,7 +177,7 @@ func TestUnreadableRetiredLogDoesNotDelayADrainIfTheStoreHasItsRecords(t *testin
 
 func TestSingleReadErrorAtTheStartDoesNotDiscardALog(t *testing.T) {
 	runScenario(t, func(f *fixture) {
-		bringBack := f.leaveOnlyCopyInOwnersLog()
+		restartNode := f.leaveOnlyCopyInOwnersLog()
 		var readCount atomic.Int64
 		f.fileHook.Store(new(fileHook(func(machine *cluster.Machine, call memfs.Call) error {
 			isLogRead := call.Operation == memfs.Read && strings.Contains(call.Path, "/log/0000000001-0000000001/")
@@ -186,7 +186,7 @@ func TestSingleReadErrorAtTheStartDoesNotDiscardALog(t *testing.T) {
 			}
 			return nil
 		})))
-		bringBack()
+		restartNode()
 		f.fileHook.Store(nil)
 		require.Positive(f.t, readCount.Load())
 		f.requireRowCount(f.admin, 3)
@@ -194,15 +194,15 @@ func TestSingleReadErrorAtTheStartDoesNotDiscardALog(t *testing.T) {
 	})
 }
 
-func (f *fixture) leaveOnlyCopyInOwnersLog() (bringBack func()) {
+func (f *fixture) leaveOnlyCopyInOwnersLog() (restartNode func()) {
 	f.createTenant(3)
 	keys := f.listKeys(manifest.KindPack)
 	time.Sleep(10 * time.Second) // The stream index covers the packs.
 	f.refuseUploads(keys...)     // The log replicas would write the pack again.
-	bringBack = f.takeDown(f.owner)
+	restartNode = f.killNode(f.owner)
 	f.damageObjects(emulator.DamageDelete, keys[len(keys)-1])
 	time.Sleep(20 * time.Second)
 	f.acceptLoss(f.owner)
 	f.waitUntilLossIsListed()
-	return bringBack
+	return restartNode
 }

@@ -79,10 +79,10 @@ func TestMissingManifestOfAFinishedImportDestroysNothing(t *testing.T) {
 		f.id, f.owner = imported.ID, f.FindMachine(imported.Owner)
 		snapshotKey := f.listKeys(manifest.KindSnapshot)[0]
 
-		bringBack := f.takeDown(f.owner)
+		restartNode := f.killNode(f.owner)
 		f.deleteRegister(catalog.ManifestKey(f.id))
 		time.Sleep(time.Minute)
-		bringBack()
+		restartNode()
 		time.Sleep(time.Minute)
 		require.Contains(f.t, f.CloneStore().Keys(), snapshotKey)
 		require.True(f.t, f.hasDatabaseFile(f.owner))
@@ -143,9 +143,9 @@ func TestReturningNodeRepairsADeletedTenantThatFailedOver(t *testing.T) {
 		f.createTenant(3)
 		f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
 		f.damageOnlySnapshot()
-		bringBack := f.takeDown(f.owner)
+		restartNode := f.killNode(f.owner)
 		f.waitForFailover(f.owner)
-		bringBack()
+		restartNode()
 		f.waitUntil(func() error { return f.checkTxids(4) })
 	})
 }
@@ -154,10 +154,10 @@ func TestReturningNodeRepairsATenantThatWaitedForIt(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createTenant(3)
 		f.damageOnlySnapshot()
-		bringBack := f.takeDown(f.owner)
+		restartNode := f.killNode(f.owner)
 		time.Sleep(time.Minute)
 		require.Equal(f.t, f.owner.ID, f.readManifest().Owner.Stream.Node)
-		bringBack()
+		restartNode()
 		f.waitUntil(func() error { return f.checkTxids(4) })
 	})
 }
@@ -166,10 +166,10 @@ func TestDiskThatReturnsAfterAnAcceptedLossRepairsWithoutAnOperator(t *testing.T
 	runScenario(t, func(f *fixture) {
 		f.createTenant(3)
 		f.damageOnlySnapshot()
-		bringBack := f.takeDown(f.owner)
+		restartNode := f.killNode(f.owner)
 		f.acceptLoss(f.owner)
 		f.waitUntilLossIsListed()
-		bringBack()
+		restartNode()
 		f.waitUntil(func() error { return f.checkTxids(4) })
 		f.requireRowCount(f.admin, 3)
 	})
@@ -180,7 +180,7 @@ func TestMoveCompactsTheLogBeforeTheHandoff(t *testing.T) {
 		f.createTenant(5)
 		f.hideDamagedPack()
 		f.moveTenant(f.Machines[1])
-		f.takeDown(f.owner)
+		f.killNode(f.owner)
 		require.NoError(f.t, f.checkEveryTxid())
 	})
 }
@@ -195,7 +195,7 @@ func TestFormerOwnerKeepsALogThatItCouldNotCompact(t *testing.T) {
 		defer cancel()
 		_, err := f.admin.DrainNode(ctx, f.owner.ID)
 		require.Error(f.t, err, "the node's disk must not be erased yet")
-		f.takeDown(f.owner)()
+		f.killNode(f.owner)()
 
 		f.refuseUploads()
 		f.waitUntilNothingIsLost()
@@ -207,18 +207,18 @@ func TestReturningNodeRestoresHistoryThatWasListedAsLost(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createTenant(5)
 		f.hideDamagedPack()
-		bringBack := f.takeDown(f.owner)
+		restartNode := f.killNode(f.owner)
 		f.waitUntilLossIsListed()
 		f.waitForStatus()
 		f.insertRows(2)
-		bringBack()
+		restartNode()
 		f.waitUntilNothingIsLost()
 		f.waitUntilFilesAreRemoved(f.owner)
 	})
 }
 
-// takeDownWithVoidRecord kills f.owner after it has logged a transaction that no other node receives.
-func (f *fixture) takeDownWithVoidRecord() (bringBack func()) {
+// killNodeWithVoidRecord kills f.owner after it has logged a transaction that no other node receives.
+func (f *fixture) killNodeWithVoidRecord() (restartNode func()) {
 	var outbound, inbound []network.Link
 	for _, machine := range f.Machines {
 		if machine != f.owner {
@@ -250,24 +250,24 @@ func (f *fixture) takeDownWithVoidRecord() (bringBack func()) {
 	time.Sleep(800 * time.Millisecond)
 	f.fileHook.Store(nil)
 	require.True(f.t, isWritten.Load(), "the owner has fsynced the record")
-	bringBack = f.takeDown(f.owner)
+	restartNode = f.killNode(f.owner)
 	f.Network.ResetConnections(f.owner.ID)
 	unblock()
 	unblockStore()
 	require.Error(f.t, wait())
-	return bringBack
+	return restartNode
 }
 
 func TestRecordsThatTheSealLeftOutNeverEnterTheBackup(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createTenant(5)
 		f.hideDamagedPack()
-		bringBack := f.takeDownWithVoidRecord()
+		restartNode := f.killNodeWithVoidRecord()
 		f.waitUntilLossIsListed()
 		f.requireRowCount(f.admin, 5)
 		f.insertRows(1)
 
-		bringBack()
+		restartNode()
 		f.waitUntilNothingIsLost()
 		f.moveTenant(f.owner)
 		f.requireRowCount(f.admin, 6)
@@ -277,13 +277,13 @@ func TestRecordsThatTheSealLeftOutNeverEnterTheBackup(t *testing.T) {
 func TestDrainOfAFormerOwnerRecoversALostPoint(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createTenant(3)
-		bringBack := f.takeDown(f.owner)
+		restartNode := f.killNode(f.owner)
 		f.waitForFailover(f.owner)
 		f.waitForStatus()
 		f.insertRows(1)
 		f.damageOnlySnapshot()
 		require.Error(f.t, f.checkTxids(4))
-		bringBack()
+		restartNode()
 		f.requireSuccess(f.admin.DrainNode(f.ctx, f.owner.ID))
 		require.NoError(f.t, f.checkTxids(4, 5))
 	})
@@ -342,17 +342,17 @@ func TestUnrepairableTenantBlocksNoDrainAndNeedsConsentOnce(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createTenant(3)
 		f.damageOnlySnapshot()
-		bringBack := f.takeDown(f.owner)
+		restartNode := f.killNode(f.owner)
 		f.owner.Disk.Erase()
 		f.acceptLoss(f.owner)
 		f.waitUntilLossIsListed()
-		bringBack()
+		restartNode()
 
 		second := f.FindMachine(f.waitForStatus().Owner)
 		f.useOtherNode(second)
-		bringBack = f.takeDown(second)
+		restartNode = f.killNode(second)
 		third := f.waitForFailover(second)
-		bringBack()
+		restartNode()
 		f.waitForStatus()
 		f.requireSuccess(f.admin.DrainNode(f.ctx, third.ID))
 		status := f.waitForStatus()

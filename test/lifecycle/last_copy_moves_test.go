@@ -71,10 +71,10 @@ func TestFormerOwnerThatWasNotHydratedProvidesThePagesThatItHad(t *testing.T) {
 		second, _ := f.failOverAndInsert(f.owner)
 		time.Sleep(time.Minute) // The second owner replaces its lost log replica, and fetches the other chunks.
 		f.refuseDownloads(fetchedKey)
-		_, bringBack := f.failOverAndInsert(second)
+		_, restartNode := f.failOverAndInsert(second)
 		f.damageObjects(emulator.DamageDelete, fetchedKey)
 		f.endStoreFaults()
-		bringBack()
+		restartNode()
 		f.requireWholeDatabase(5)
 	})
 }
@@ -130,10 +130,10 @@ func (f *fixture) listViewFiles(machine *cluster.Machine) []string {
 func TestUndoPointThatAFailoverLeftBehindIsRecoveredFromTheFormerOwner(t *testing.T) {
 	runWithStandby(t, func(f *fixture, standby *cluster.Machine, chunkKey string) {
 		restored := f.leaveUndoPointInView(chunkKey)
-		bringBack := f.takeDown(f.owner)
+		restartNode := f.killNode(f.owner)
 		f.waitForFailover(f.owner)
 		time.Sleep(time.Minute)
-		startSuccessor := f.takeDown(standby)
+		startSuccessor := f.killNode(standby)
 		require.NoError(f.t, standby.Disk.FlipByte(f.listViewFiles(standby)[0], 20)) // It loses its own view.
 		startSuccessor()
 		f.refuseUploads()
@@ -141,7 +141,7 @@ func TestUndoPointThatAFailoverLeftBehindIsRecoveredFromTheFormerOwner(t *testin
 		f.requireSuccess(f.admin.VerifyTenant(f.ctx, name))
 		require.Error(f.t, f.checkTxids(restored.UndoTxid))
 
-		bringBack()
+		restartNode()
 		f.waitUntil(func() error { return f.checkTxids(restored.UndoTxid) })
 		f.requireSuccess(f.admin.RestoreTenant(f.ctx, name, chain.AtTxid(restored.UndoTxid)))
 		f.requireWholeDatabase(4)
@@ -154,7 +154,7 @@ func TestStandbyKeepsAnUndoPointThroughDamageAndTheLossOfTheOwnersDisk(t *testin
 			runWithStandby(t, func(f *fixture, _ *cluster.Machine, chunkKey string) {
 				restored := f.leaveUndoPointInView(chunkKey)
 				time.Sleep(followTime)
-				f.takeDown(f.owner)
+				f.killNode(f.owner)
 				f.owner.Disk.Erase()
 				f.waitForFailover(f.owner)
 				f.refuseUploads()

@@ -35,10 +35,10 @@ func (f *fixture) checkForkBases(forks ...adminapi.ForkResult) (err error) {
 
 // expireWithForks leaves files at txid 4 on f.owner, which is down, and makes a shared fork of each of
 // pinnedTxids, which are below 9. It returns once only the held generations lead to those.
-func (f *fixture) expireWithForks(isDeleted bool, pinnedTxids ...chain.Txid) (forks []adminapi.ForkResult, bringBack func()) {
+func (f *fixture) expireWithForks(isDeleted bool, pinnedTxids ...chain.Txid) (forks []adminapi.ForkResult, restartNode func()) {
 	f.createTenant(3)
 	time.Sleep(2 * config.Default().IdleTimeout)
-	bringBack = f.takeDown(f.owner)
+	restartNode = f.killNode(f.owner)
 	f.useOtherNode(f.owner, f.waitForFailover(f.owner))
 	f.waitForStatus()
 	f.insertRows(5)
@@ -57,7 +57,7 @@ func (f *fixture) expireWithForks(isDeleted bool, pinnedTxids ...chain.Txid) (fo
 	time.Sleep(2 * time.Minute)
 	require.Equal(f.t, isDeleted, f.readManifest().IsTombstone())
 	require.Equal(f.t, pinnedTxids, f.readManifest().ListHeldTxids(0))
-	return forks, bringBack
+	return forks, restartNode
 }
 
 func (f *fixture) getHeldKey(kind manifest.ObjectKind) string {
@@ -83,13 +83,13 @@ func TestExpiredFilesRepairThePointsThatForksPin(t *testing.T) {
 				settings := config.Default()
 				settings.GCGrace = 5 * time.Second
 				runWithSettings(t, settings, func(f *fixture) {
-					forks, bringBack := f.expireWithForks(isDeleted, test.pinnedTxids...)
+					forks, restartNode := f.expireWithForks(isDeleted, test.pinnedTxids...)
 					f.damageObjects(emulator.DamageDelete, f.getHeldKey(test.damagedKind))
 					for _, fork := range forks {
 						require.Error(f.t, f.checkForkBases(fork))
 					}
 
-					bringBack()
+					restartNode()
 					f.waitUntilFilesAreRemoved(f.owner)
 					time.Sleep(time.Minute) // The replaced objects are deleted.
 					for _, fork := range forks {
@@ -169,10 +169,10 @@ func TestExpiredLogStaysWhileItIsTheLastCopyOfAPinnedTxid(t *testing.T) {
 	settings := newSettingsWithoutVerification()
 	settings.GCGrace = 5 * time.Second
 	runWithSettings(t, settings, func(f *fixture) {
-		forks, bringBack := f.expireWithForks(true, 2) // The files are past that txid.
+		forks, restartNode := f.expireWithForks(true, 2) // The files are past that txid.
 		f.damageObjects(emulator.DamageDelete, f.getHeldKey(manifest.KindSegment))
 		f.damageObjects(emulator.DamageDelete, f.getHeldKey(manifest.KindSnapshot)) // Otherwise the log repairs the txid.
-		bringBack()
+		restartNode()
 		_, err := f.admin.DrainNode(f.ctx, f.owner.ID)
 		f.requireCode(failure.Conflict, err)
 
@@ -189,10 +189,10 @@ func TestExpiredLogRepairsThePointsThatForksPin(t *testing.T) {
 			settings := newSettingsWithoutVerification()
 			settings.GCGrace = 5 * time.Second
 			runWithSettings(t, settings, func(f *fixture) {
-				forks, bringBack := f.expireWithForks(isDeleted, 2, 3) // The files are past those txids.
+				forks, restartNode := f.expireWithForks(isDeleted, 2, 3) // The files are past those txids.
 				f.damageObjects(emulator.DamageDelete, f.getHeldKey(manifest.KindSegment))
 				require.Error(f.t, f.checkForkBases(forks[0]))
-				bringBack()
+				restartNode()
 				f.requireSuccess(f.admin.DrainNode(f.ctx, f.owner.ID))
 				for _, fork := range forks {
 					require.NoError(f.t, f.checkForkBases(fork))

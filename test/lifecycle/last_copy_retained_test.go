@@ -26,17 +26,17 @@ import (
 )
 
 // createLostPoint leaves the only copy of txid 4 on f.owner, which is down. It returns the node that serves txid 5.
-func (f *fixture) createLostPoint() (successor *cluster.Machine, bringBack func()) {
+func (f *fixture) createLostPoint() (successor *cluster.Machine, restartNode func()) {
 	f.createTenant(3)
 	snapshotKey := f.listKeys(manifest.KindSnapshot)[0]
-	bringBack = f.takeDown(f.owner)
+	restartNode = f.killNode(f.owner)
 	successor = f.waitForFailover(f.owner)
 	f.useOtherNode(f.owner, successor)
 	f.waitForStatus()
 	f.insertRows(1)
 	f.requireSuccess(f.admin.SnapshotTenant(f.ctx, name))
 	f.damageObjects(emulator.DamageDelete, snapshotKey)
-	return successor, bringBack
+	return successor, restartNode
 }
 
 // damagedPageOffset is the byte of the database file that createUnrecoverablePoint flips.
@@ -47,9 +47,9 @@ const damagedPageOffset = 2*4096 - 1
 func (f *fixture) createUnrecoverablePoint() {
 	f.createTenant(3)
 	f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
-	f.takeDown(f.owner)()
+	f.killNode(f.owner)()
 	time.Sleep(2 * config.Default().IdleTimeout) // The files are at txid 4, and the log of the first epoch is removed.
-	bringBack := f.takeDown(f.owner)
+	restartNode := f.killNode(f.owner)
 	f.useOtherNode(f.owner, f.waitForFailover(f.owner))
 	f.waitForStatus()
 	for range 7 { // Eight segments are merged.
@@ -64,7 +64,7 @@ func (f *fixture) createUnrecoverablePoint() {
 	f.deleteCompactedPacks()
 	require.NoError(f.t, f.owner.Disk.FlipByte(f.listDatabaseFiles(f.owner, "tenants")[0], damagedPageOffset))
 	f.hasDamagedPage = true
-	bringBack()
+	restartNode()
 }
 
 // deleteCompactedPacks deletes the packs with compacted transactions of the tenant, as their collection does after gc_grace.
@@ -152,10 +152,10 @@ func (f *fixture) requireDrainWaitsForTxid(machine *cluster.Machine, txid chain.
 
 func TestClaimDoesNotOverwriteTheOnlyCopyOfALostPoint(t *testing.T) {
 	runScenario(t, func(f *fixture) {
-		successor, bringBack := f.createLostPoint()
-		bringBack()
+		successor, restartNode := f.createLostPoint()
+		restartNode()
 		f.drainOtherNodes(f.owner, successor)
-		f.takeDown(successor)
+		f.killNode(successor)
 		require.Equal(f.t, f.owner, f.waitForFailover(successor))
 		f.requireRowCount(f.admin, 4)
 		f.requireRecoveredTxids(4)
@@ -164,9 +164,9 @@ func TestClaimDoesNotOverwriteTheOnlyCopyOfALostPoint(t *testing.T) {
 
 func TestUndeletionAfterAMoveDoesNotOverwriteTheOnlyCopyOfALostPoint(t *testing.T) {
 	runScenario(t, func(f *fixture) {
-		successor, bringBack := f.createLostPoint()
+		successor, restartNode := f.createLostPoint()
 		f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
-		bringBack()
+		restartNode()
 		f.drainOtherNodes(f.owner, successor)
 		f.drainTenants(successor)
 		f.requireSuccess(f.admin.RestoreTenant(f.ctx, name, chain.AtTxid(5)))
@@ -207,7 +207,7 @@ func TestInterruptedRemovalOfAnUnfinishedCreationIsFinished(t *testing.T) {
 
 func TestOfferThatKeepsFailingIsRepeatedLessOften(t *testing.T) {
 	runScenario(t, func(f *fixture) {
-		successor, bringBack := f.createLostPoint()
+		successor, restartNode := f.createLostPoint()
 		unblock := f.Network.Block(slices.DeleteFunc(f.ListLinks(f.owner), func(link network.Link) bool {
 			return link.To != successor.ID
 		})...)
@@ -218,7 +218,7 @@ func TestOfferThatKeepsFailingIsRepeatedLessOften(t *testing.T) {
 				uploadCount.Add(1)
 			}
 		})))
-		bringBack()
+		restartNode()
 		time.Sleep(30 * time.Minute)
 		require.Positive(f.t, uploadCount.Load())
 		require.Less(f.t, uploadCount.Load(), int64(20))
@@ -234,7 +234,7 @@ func TestLogOfAnEarlierOwnershipSurvivesAReturnAndARestart(t *testing.T) {
 		f.insertRows(2)
 		f.moveTenant(f.owner)
 		f.insertRows(1)
-		f.takeDown(f.owner)()
+		f.killNode(f.owner)()
 
 		f.refuseUploads()
 		f.waitUntilNothingIsLost()
@@ -270,15 +270,15 @@ func TestTenantWhoseAttachmentWasLostIsLoadedWithoutARequest(t *testing.T) {
 func TestDeletedTenantReturnsToANodeWithRecordsThatTheSealLeftOut(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createTenant(5)
-		bringBack := f.takeDownWithVoidRecord()
+		restartNode := f.killNodeWithVoidRecord()
 		f.requireRowCount(f.admin, 5)
 		successor := f.waitForFailover(f.owner)
 		f.useOtherNode(f.owner, successor)
 		f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
 		f.damageOnlySnapshot()
-		f.takeDown(successor)
+		f.killNode(successor)
 		f.waitForFailover(successor)
-		bringBack()
+		restartNode()
 		f.waitUntil(func() error { return f.checkTxids(6) })
 	})
 }
@@ -289,14 +289,14 @@ func (f *fixture) createLostCheckpoint() {
 	time.Sleep(2 * config.Default().IdleTimeout) // The files are checkpointed.
 	snapshotKey := f.listKeys(manifest.KindSnapshot)[0]
 	f.insertRows(2)
-	bringBack := f.takeDown(f.owner)
+	restartNode := f.killNode(f.owner)
 	f.waitForFailover(f.owner)
 	f.waitForStatus()
 	f.requireSuccess(f.admin.SnapshotTenant(f.ctx, name))
 	f.damageObjects(emulator.DamageDelete, snapshotKey)
 	require.NoError(f.t, f.checkTxids(6))
 	require.Error(f.t, f.checkTxids(4))
-	bringBack()
+	restartNode()
 }
 
 func TestFormerOwnerKeepsFilesThatAreOlderThanTheOnlyIntactSnapshot(t *testing.T) {
@@ -327,16 +327,16 @@ func (f *fixture) rollBackFilesOfALostPoint() (startOnFullDisk func()) {
 	f.requireSuccess(f.admin.SnapshotTenant(f.ctx, name))
 	f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
 	f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
-	f.takeDown(f.owner)()
+	f.killNode(f.owner)()
 	time.Sleep(2 * config.Default().IdleTimeout) // The log of the first epoch is removed.
 	paths := f.owner.ListFiles("tenants/" + f.id.String())
 	f.damageObjects(emulator.DamageDelete, snapshotKey)
-	bringBack := f.takeDown(f.owner)
+	restartNode := f.killNode(f.owner)
 	for _, path := range paths {
 		require.NoError(f.t, f.owner.Disk.RestoreFile(image, path))
 	}
 	return func() {
-		bringBack()
+		restartNode()
 		f.owner.Disk.SetCapacity(f.owner.Disk.UsedBytes() + 1<<20)
 	}
 }
@@ -370,12 +370,12 @@ func TestViewOfAnUncommittedGenerationIsRetiredIfTheBackupLacksIt(t *testing.T) 
 		waitForSnapshot := startCall(func() (adminapi.TenantStatus, error) { return f.admin.SnapshotTenant(f.ctx, name) })
 		time.Sleep(100 * time.Millisecond)
 		f.requireSuccess(f.admin.ExecuteSQL(f.ctx, name, "INSERT INTO items VALUES (randomblob(100))"))
-		bringBack := f.takeDown(f.owner)
+		restartNode := f.killNode(f.owner)
 		require.Error(f.t, waitForSnapshot())
 		f.damageObjects(emulator.DamageDelete, snapshotKey)
 		f.refuseUploads()
 		time.Sleep(2 * config.Default().FailoverTimeout)
-		bringBack()
+		restartNode()
 		f.requireRowCount(f.admin, 4)
 		f.requireRecoveredTxids(4)
 	})
@@ -392,13 +392,13 @@ func TestRecordsThatNothingConfirmsAreRetired(t *testing.T) {
 		settings := f.owner.GetSettings()
 		settings.GCGrace = 10 * time.Second
 		f.owner.SetSettings(settings)
-		f.takeDown(f.owner)()
+		f.killNode(f.owner)()
 		time.Sleep(3 * time.Minute) // The seal of the first epoch is emptied.
 		require.Equal(f.t, obsolete, f.readManifest().Owner.Stream)
-		bringBack := f.takeDown(f.owner)
+		restartNode := f.killNode(f.owner)
 		f.owner.Disk.RestoreImage(image)
 		f.damageObjects(emulator.DamageDelete, segmentKey)
-		bringBack()
+		restartNode()
 		f.requireRowCount(f.admin, 5)
 		time.Sleep(time.Minute)
 		require.Error(f.t, f.checkTxids(4))

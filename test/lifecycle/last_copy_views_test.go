@@ -22,14 +22,14 @@ const spillingInsert = "INSERT INTO items VALUES (zeroblob(9000000))"
 
 // createLostView leaves the only copy of txid 4 in a snapshot view of f.owner, which is down and whose
 // checkpoint is the restorable txid 5. It returns the node that serves the tenant.
-func (f *fixture) createLostView() (successor *cluster.Machine, bringBack func()) {
+func (f *fixture) createLostView() (successor *cluster.Machine, restartNode func()) {
 	f.createTenant(3)
 	snapshotKey := f.listKeys(manifest.KindSnapshot)[0]
 	f.refuseUploads("/snapshots/")
 	waitForSnapshot := startCall(func() (adminapi.TenantStatus, error) { return f.admin.SnapshotTenant(f.ctx, name) })
 	time.Sleep(time.Second)
 	f.commit(spillingInsert)
-	bringBack = f.takeDown(f.owner)
+	restartNode = f.killNode(f.owner)
 	require.Error(f.t, waitForSnapshot())
 	f.refuseUploads()
 	successor = f.waitForFailover(f.owner)
@@ -40,20 +40,20 @@ func (f *fixture) createLostView() (successor *cluster.Machine, bringBack func()
 	f.damageObjects(emulator.DamageDelete, snapshotKey)
 	require.NoError(f.t, f.checkTxids(5))
 	require.Error(f.t, f.checkTxids(4))
-	return successor, bringBack
+	return successor, restartNode
 }
 
 func TestFormerOwnerRetiresAViewThatTheBackupLacks(t *testing.T) {
 	runScenario(t, func(f *fixture) {
-		_, bringBack := f.createLostView()
-		bringBack()
+		_, restartNode := f.createLostView()
+		restartNode()
 		f.requireRecoveredTxids(4)
 	})
 }
 
 func TestReplacementRetiresAViewThatTheBackupLacks(t *testing.T) {
 	runScenario(t, func(f *fixture) {
-		successor, bringBack := f.createLostView()
+		successor, restartNode := f.createLostView()
 		// The segment of txid 6 is lost, so the files cannot be replayed to txid 7.
 		f.insertRows(1)
 		f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
@@ -66,10 +66,10 @@ func TestReplacementRetiresAViewThatTheBackupLacks(t *testing.T) {
 				f.drainTenants(machine) // While f.owner is down, the log of successor needs one of them.
 			}
 		}
-		f.takeDown(successor)
+		f.killNode(successor)
 		f.damageObjects(emulator.DamageDelete, segmentKeys...)
 		time.Sleep(2 * config.Default().FailoverTimeout)
-		bringBack()
+		restartNode()
 		require.Equal(f.t, f.owner, f.waitForFailover(successor))
 		f.requireRowCount(f.admin, 6)
 		f.requireRecoveredTxids(4)
@@ -94,15 +94,15 @@ func TestOwnerRetiresRolledBackFilesThatTheBackupLacks(t *testing.T) {
 		snapshotKey := f.listKeys(manifest.KindSnapshot)[0]
 		f.requireSuccess(f.admin.SnapshotTenant(f.ctx, name))
 		f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
-		f.takeDown(f.owner)()
+		f.killNode(f.owner)()
 		time.Sleep(2 * config.Default().IdleTimeout) // The log of the first epoch is removed.
 		paths := f.owner.ListFiles("tenants/" + f.id.String() + "/database")
-		bringBack := f.takeDown(f.owner)
+		restartNode := f.killNode(f.owner)
 		f.damageObjects(emulator.DamageDelete, snapshotKey)
 		for _, path := range paths {
 			require.NoError(f.t, f.owner.Disk.RestoreFile(image, path))
 		}
-		bringBack()
+		restartNode()
 		f.requireRowCount(f.admin, 5)
 		f.requireRecoveredTxids(4)
 	})
@@ -148,16 +148,16 @@ func TestReplayThatNoSnapshotCanReplaceRetiresTheStateBeforeAnInPlaceRestore(t *
 				snapshotKeys = append(snapshotKeys, f.listKeys(manifest.KindSnapshot)...)
 				if source == "segments" {
 					f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
-					f.takeDown(f.owner)()
+					f.killNode(f.owner)()
 					time.Sleep(2 * config.Default().IdleTimeout) // The log of the first epoch is removed.
 				}
 				paths := f.owner.ListFiles("tenants/" + f.id.String() + "/database")
-				bringBack := f.takeDown(f.owner)
+				restartNode := f.killNode(f.owner)
 				f.damageObjects(emulator.DamageDelete, snapshotKeys...)
 				for _, path := range paths {
 					require.NoError(f.t, f.owner.Disk.RestoreFile(image, path))
 				}
-				bringBack()
+				restartNode()
 				f.requireRowCount(f.admin, 2)
 				f.requireRecoveredTxids(4)
 			})
@@ -169,14 +169,14 @@ func TestReturningOwnerFillsASkippedRangeBeforeItReleasesItsLog(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createTenant(5)
 		key := f.hideDamagedPack()
-		bringBack := f.takeDown(f.owner)
+		restartNode := f.killNode(f.owner)
 		f.useOtherNode(f.owner, f.waitForFailover(f.owner))
 		f.waitForStatus()
 		f.requireSuccess(f.admin.VerifyTenant(f.ctx, name))
 		f.waitUntilLossIsListed()
 		f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
 		f.refuseUploads(key, "/segments/") // The offer of the log fails.
-		bringBack()
+		restartNode()
 		f.moveTenant(f.owner)
 		time.Sleep(10 * time.Second)
 		f.refuseUploads(key)
@@ -190,7 +190,7 @@ func TestFormerOwnerKeepsFilesThatASnapshotOvertakesDuringItsProof(t *testing.T)
 		time.Sleep(2 * config.Default().IdleTimeout) // The files are checkpointed at txid 4.
 		snapshotKey := f.listKeys(manifest.KindSnapshot)[0]
 		f.insertRows(2)
-		bringBack := f.takeDown(f.owner)
+		restartNode := f.killNode(f.owner)
 		f.useOtherNode(f.owner, f.waitForFailover(f.owner))
 		f.waitForStatus()
 		f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
@@ -200,7 +200,7 @@ func TestFormerOwnerKeepsFilesThatASnapshotOvertakesDuringItsProof(t *testing.T)
 			_, err := f.admin.SnapshotTenant(f.ctx, name)
 			hasSnapshot.Store(err == nil)
 		})
-		bringBack()
+		restartNode()
 		time.Sleep(time.Minute)
 		require.True(f.t, hasSnapshot.Load())
 		f.requireRecoveredTxids(4, 5)

@@ -124,7 +124,7 @@ func TestBlockedWritesAndDeleteProtectionSurviveAFailover(t *testing.T) {
 
 		former := f.owner
 		f.useOtherNode(former)
-		f.takeDown(former)
+		f.killNode(former)
 		f.waitForFailover(former)
 		for _, sql := range []string{"INSERT INTO notes VALUES (3)", "DELETE FROM notes", "DROP TABLE notes", "VACUUM", "PRAGMA user_version = 1"} {
 			_, err := f.admin.ExecuteSQL(f.ctx, name, sql)
@@ -187,7 +187,7 @@ func TestForkQuotaCountsAWholeFamilyAcrossOwners(t *testing.T) {
 
 		former := f.owner
 		f.useOtherNode(former)
-		f.takeDown(former)
+		f.killNode(former)
 		f.waitForFailover(former)
 		require.Empty(f.t, f.forkConcurrently(f.admin, name, "refused", 2))
 		_, err = f.admin.GetStatusIncludingDeleted(f.ctx, "refused0")

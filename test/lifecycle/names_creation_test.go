@@ -97,10 +97,10 @@ func TestClaimFencesTheNameOfAnUndeletionThatAnEarlierReleaseLeftUnfinished(t *t
 		f.createTenant(3)
 		f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
 		finishCreation := f.createHeldTenant()
-		var bringBack func()
+		var restartNode func()
 		f.hook.Store(new(storeHook(func(machine *cluster.Machine, method, key string) {
 			if machine == f.owner && method == "PUT" && key == catalog.ManifestKey(f.id)+".1" && !f.readManifest().IsDeleted() {
-				bringBack = f.takeDown(machine)
+				restartNode = f.killNode(machine)
 			}
 		})))
 		_, err := f.connect(f.owner).RestoreTenant(f.ctx, name, chain.Point{})
@@ -111,7 +111,7 @@ func TestClaimFencesTheNameOfAnUndeletionThatAnEarlierReleaseLeftUnfinished(t *t
 
 		// The creation may win only if its node is also the claimer, whose write of the binding is then held too.
 		err = finishCreation()
-		bringBack()
+		restartNode()
 		if f.requireOneTenant() == f.id {
 			f.requireCode(failure.TenantExists, err)
 		} else {
@@ -138,12 +138,12 @@ func TestInterruptedCreationDoesNotTakeTheNameOfALaterTenantThatWasDeleted(t *te
 				require.NoError(f.t, err)
 				var file bytes.Buffer
 				f.requireSuccess(f.admin.ExportTenant(f.ctx, "source", &file))
-				var bringBack func()
+				var restartNode func()
 				f.hook.Store(new(storeHook(func(machine *cluster.Machine, method, key string) {
-					if id, isManifest := strings.CutSuffix(key, "/manifest.1"); isManifest && method == "PUT" && bringBack == nil &&
+					if id, isManifest := strings.CutSuffix(key, "/manifest.1"); isManifest && method == "PUT" && restartNode == nil &&
 						!strings.Contains(key, source.ID.String()) {
 						require.NoError(f.t, f.id.UnmarshalText([]byte(strings.TrimPrefix(id, "tenants/"))))
-						f.owner, bringBack = machine, f.takeDown(machine)
+						f.owner, restartNode = machine, f.killNode(machine)
 					}
 				})))
 				switch testCase.reason {
@@ -167,7 +167,7 @@ func TestInterruptedCreationDoesNotTakeTheNameOfALaterTenantThatWasDeleted(t *te
 				settings := f.owner.GetSettings()
 				settings.VerifyInterval = 12 * time.Minute
 				f.owner.SetSettings(settings)
-				bringBack()
+				restartNode()
 				time.Sleep(2 * time.Minute) // The first tenant's name is audited.
 
 				require.Equal(f.t, testCase.expectedIsDeleted, f.readManifest().IsDeleted())
@@ -185,14 +185,14 @@ func TestForkThatAnEarlierReleaseLeftWithoutAPinIsPinned(t *testing.T) {
 			runScenario(t, func(f *fixture) {
 				f.createTenant(3)
 				source := f.id
-				var bringBack func()
+				var restartNode func()
 				// The source refuses the pin, and the fork cannot store a snapshot of its own.
 				f.refuseUploads(catalog.ManifestKey(source), "/snapshots/")
 				f.hook.Store(new(storeHook(func(machine *cluster.Machine, method, key string) {
-					if id, isManifest := strings.CutSuffix(key, "/manifest.1"); isManifest && method == "PUT" && bringBack == nil &&
+					if id, isManifest := strings.CutSuffix(key, "/manifest.1"); isManifest && method == "PUT" && restartNode == nil &&
 						!strings.Contains(key, source.String()) {
 						require.NoError(f.t, f.id.UnmarshalText([]byte(strings.TrimPrefix(id, "tenants/"))))
-						bringBack = f.takeDown(machine)
+						restartNode = f.killNode(machine)
 						if machine != f.owner {
 							f.owner.Kill() // This ends the call that adds the pin.
 						}
@@ -210,7 +210,7 @@ func TestForkThatAnEarlierReleaseLeftWithoutAPinIsPinned(t *testing.T) {
 				f.id = source
 				require.Empty(f.t, f.readManifest().Pins)
 				f.refuseUploads("/snapshots/")
-				bringBack()
+				restartNode()
 
 				f.waitUntil(func() error {
 					if pins := f.readManifest().Pins; len(pins) != 1 || pins[0].Fork != fork {

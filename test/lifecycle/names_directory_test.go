@@ -38,12 +38,12 @@ func TestUndeletedTenantOfASilentOwnerKeepsItsNameIfOnlyNamesAreDeleted(t *testi
 		f.createTenant(1)
 		f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
 		for _, machine := range f.Machines[1:] {
-			f.takeDown(machine)() // A cached route would keep the name taken too.
+			f.killNode(machine)() // A cached route would keep the name taken too.
 		}
 		time.Sleep(time.Minute)
 		f.requireSuccess(f.connect(f.owner).RestoreTenant(f.ctx, name, chain.AtTxid(1)))
 		require.Equal(f.t, f.owner.ID, f.readManifest().Owner.Stream.Node)
-		defer f.takeDown(f.owner)()
+		defer f.killNode(f.owner)()
 		f.damageObjects(emulator.DamageDelete, f.listKeysWithPrefix("name")...)
 		_, err := f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{})
 		f.requireCode(failure.TenantExists, err)
@@ -134,7 +134,7 @@ func TestNodeThatLoadsAClaimedTenantBlocksNoOtherNameAfterALossInTheStore(t *tes
 		f.createCompactedTenant()
 		started := make(chan struct{})
 		f.runAfterPut(catalog.ManifestKey(f.id)+".1", func(*cluster.Machine) { close(started) })
-		defer f.takeDown(f.owner)()
+		defer f.killNode(f.owner)()
 		f.deleteRecordsAfter(started)
 		// The creations span the end of the claim and the load that follows it.
 		var waits []func() error

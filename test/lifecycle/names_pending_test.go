@@ -123,7 +123,7 @@ func TestPinThatIsRolledBackBeforeItsWitnessIsRepeated(t *testing.T) {
 					f.loseMachine(fork.Owner)
 					time.Sleep(20 * time.Second) // It may have been a log replica of the source's owner.
 				}
-				restartNode := f.takeDown(f.owner)
+				restartNode := f.killNode(f.owner)
 				rollBack()
 				require.False(f.t, f.readManifest().HasPin(fork.ID, 3))
 				f.endStoreFaults()
@@ -270,7 +270,7 @@ func TestTornSecondCopyOfAnInterruptedCreationLeavesTheNameUsable(t *testing.T) 
 				f.hook.Store(new(storeHook(func(machine *cluster.Machine, method, key string) {
 					if method == http.MethodPut && strings.HasPrefix(key, prefix) && strings.HasSuffix(key, ".1") {
 						f.hook.Store(nil)
-						f.owner, restartNode = machine, f.takeDown(machine)
+						f.owner, restartNode = machine, f.killNode(machine)
 						f.damageObjects(emulator.DamageTruncate, key)
 					}
 				})))
@@ -345,7 +345,7 @@ func TestDeletionDirectlyAfterACreationLeavesTheNameToItsSuccessor(t *testing.T)
 func (f *fixture) createTenantWithSnapshotObject() adminapi.TenantStatus {
 	status := f.createEmptyTenant(name)
 	f.waitForCompletion(status.ID)
-	defer f.takeDown(f.FindMachine(status.Owner))()
+	defer f.killNode(f.FindMachine(status.Owner))()
 	store, err := f.OpenStore(f.ctx)
 	require.NoError(f.t, err)
 	current, err := catalog.ReadVerified(f.ctx, store, status.ID)

@@ -57,7 +57,7 @@ func TestAcknowledgedForkKeepsItsNameWithoutItsOwnerAndItsBinding(t *testing.T) 
 		require.NoError(f.t, err)
 		f.id, f.owner = fork.ID, f.FindMachine(fork.Owner)
 		f.useOtherNode(f.owner)
-		f.takeDown(f.owner)
+		f.killNode(f.owner)
 		f.deleteRegister(catalog.NameKey("copy"))
 		_, err = f.admin.CreateTenant(f.ctx, "copy", adminapi.CreateRequest{})
 		f.requireCode(failure.TenantExists, err)
@@ -91,9 +91,9 @@ func TestForkOfAnOwnerTokenDoesNotTakeANameThatWasUsedMeanwhile(t *testing.T) {
 					require.NoError(f.t, f.ReplaceObject(key, object.Data))
 				}
 				if crashes {
-					bringBack := f.takeDown(forker)
+					restartNode := f.killNode(forker)
 					require.Error(f.t, finish())
-					bringBack()
+					restartNode()
 				} else {
 					f.requireCode(failure.TenantExists, finish())
 				}
@@ -206,7 +206,7 @@ func TestNameRolledBackToItsFormerTenantStillMeansTheNewest(t *testing.T) {
 		// A restart empties the cache of routes.
 		for _, machine := range f.Machines {
 			rollBack()
-			f.takeDown(machine)()
+			f.killNode(machine)()
 			f.requireRowCount(f.connect(machine), 3)
 		}
 	})

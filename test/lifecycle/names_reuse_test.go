@@ -91,7 +91,7 @@ func TestTenantWhoseNameWasReusedIsListedAndNamedInErrors(t *testing.T) {
 		require.NotContains(f.t, err.Error(), f.id.String(), "the earlier tenant may be another customer's")
 
 		f.damageObjects(emulator.DamageDelete, "names/"+name+"/former-"+f.id.String())
-		f.takeDown(f.owner)()
+		f.killNode(f.owner)()
 		time.Sleep(5 * time.Second)
 		requireBothListed()
 	})
@@ -124,7 +124,7 @@ func TestRefusedCreationIsNotListedAfterItsNameIsReused(t *testing.T) {
 
 		f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
 		f.requireSuccess(create())
-		f.takeDown(loser)()
+		f.killNode(loser)()
 		time.Sleep(10 * time.Second)
 		tenants, err := f.admin.ListTenants(f.ctx, true)
 		require.NoError(f.t, err)
@@ -150,7 +150,7 @@ func (f *fixture) interruptCreation() {
 	f.requireSuccess(create())
 	unblockStore := loser.BlockStore()
 	close(released)
-	restart := f.takeDown(loser)
+	restart := f.killNode(loser)
 	unblockStore()
 	require.Error(f.t, waitForLoser())
 	restart()
@@ -166,7 +166,7 @@ func (f *fixture) countTenantsAfterNameReuse() int {
 
 func (f *fixture) listTenantsAfterRestarts() []adminapi.TenantEntry {
 	for _, machine := range f.Machines {
-		f.takeDown(machine)()
+		f.killNode(machine)()
 		time.Sleep(10 * time.Second)
 	}
 	tenants, err := f.admin.ListTenants(f.ctx, true)
@@ -193,7 +193,7 @@ func (f *fixture) clearNameFieldsOfFormat4(id chain.TenantID) {
 	require.NoError(f.t, err)
 	current, err := catalog.ReadManifest(f.ctx, store, id)
 	require.NoError(f.t, err)
-	restart := f.takeDown(f.FindMachine(current.Manifest.Owner.Stream.Node))
+	restart := f.killNode(f.FindMachine(current.Manifest.Owner.Stream.Node))
 	verified, err := catalog.ReadVerified(f.ctx, store, id)
 	require.NoError(f.t, err)
 	next := verified.Manifest.Clone()
@@ -262,7 +262,7 @@ func TestRetentionOfATenantWhoseNameWasReusedIsSetByID(t *testing.T) {
 			require.Equal(f.t, []any{f.id, settings}, []any{status.ID, status.Settings})
 		}
 		former := f.owner
-		f.takeDown(former)
+		f.killNode(former)
 		f.useOtherNode(former)
 		f.waitUntil(func() error {
 			status, err := f.admin.GetStatusIncludingDeleted(f.ctx, address)

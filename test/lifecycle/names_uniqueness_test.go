@@ -185,12 +185,12 @@ func TestNameThatLostBothCopiesStaysInUseAndIsRebound(t *testing.T) {
 func TestNameThatLostBothCopiesSurvivesTheFailoverOfItsTenant(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createTenant(3)
-		bringBack := f.takeDown(f.owner)
+		restartNode := f.killNode(f.owner)
 		f.deleteRegister(catalog.NameKey(name))
 		_, err := f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{})
 		f.requireCode(failure.TenantExists, err)
 		f.waitForBinding()
-		bringBack()
+		restartNode()
 		require.Equal(f.t, f.id, f.requireOneTenant())
 	})
 }
@@ -199,10 +199,10 @@ func TestTenantWhoseNameWasTakenIsNeitherServedNorDeleted(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createTenant(3)
 		for _, machine := range f.Machines[1:] {
-			f.takeDown(machine)() // A cached route would keep the name taken, and so would an answer of the owner.
+			f.killNode(machine)() // A cached route would keep the name taken, and so would an answer of the owner.
 		}
 		time.Sleep(10 * time.Second)
-		bringBack := f.takeDown(f.owner)
+		restartNode := f.killNode(f.owner)
 		f.deleteRegister(catalog.NameKey(name))
 		f.damageObjects(emulator.DamageDelete, catalog.HolderKey(name))
 		putBack := f.saveManifestAndWitness() // The manifest would keep the name taken too.
@@ -210,7 +210,7 @@ func TestTenantWhoseNameWasTakenIsNeitherServedNorDeleted(t *testing.T) {
 		f.damageObjects(emulator.DamageDelete, f.listKeysWithPrefix("change-witnesses/")...)
 		f.requireSuccess(f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{}))
 		putBack()
-		bringBack()
+		restartNode()
 		time.Sleep(5 * time.Second)
 
 		require.NotEqual(f.t, f.id, f.requireOneTenant())
@@ -221,11 +221,11 @@ func TestTenantWhoseNameWasTakenIsNeitherServedNorDeleted(t *testing.T) {
 
 func TestInterruptedCreationThatLostItsNameIsDeleted(t *testing.T) {
 	runScenario(t, func(f *fixture) {
-		var bringBack func()
+		var restartNode func()
 		f.hook.Store(new(storeHook(func(machine *cluster.Machine, method, key string) {
-			if method == "PUT" && bringBack == nil && emulator.ClassifyKey(key) == "manifest" && key[len(key)-1] == '1' {
+			if method == "PUT" && restartNode == nil && emulator.ClassifyKey(key) == "manifest" && key[len(key)-1] == '1' {
 				require.NoError(f.t, f.id.UnmarshalText([]byte(key[len("tenants/"):len(key)-len("/manifest.1")])))
-				f.owner, bringBack = machine, f.takeDown(machine)
+				f.owner, restartNode = machine, f.killNode(machine)
 			}
 		})))
 		_, err := f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{})
@@ -238,7 +238,7 @@ func TestInterruptedCreationThatLostItsNameIsDeleted(t *testing.T) {
 			}
 			return nil
 		})
-		bringBack()
+		restartNode()
 		require.NotEqual(f.t, f.id, f.requireOneTenant())
 	})
 }

@@ -36,9 +36,9 @@ func TestPurgeErasesAnAbandonedStreamsPackThatWasCompactedWhileEveryClockWasAhea
 		f.releasePacksInTheFuture()
 		former := f.owner
 		f.useOtherNode(former)
-		bringBack := f.takeDown(former)
+		restartNode := f.killNode(former)
 		f.waitForFailover(former)
-		bringBack()
+		restartNode()
 		f.requireCompletePurge(name, confirmedPurge)
 	})
 }

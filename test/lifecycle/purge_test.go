@@ -163,7 +163,7 @@ func TestPurgeErasesFormerOwnersReplicasAndStandbysAndANodeThatReturns(t *testin
 		f.writeMarker()
 		f.requireSuccess(f.admin.ExecuteSQL(f.ctx, name, "INSERT INTO items VALUES (randomblob(20000000))"))
 		f.waitForStandby(nil)
-		bringBack := f.takeDown(f.Machines[1])
+		restartNode := f.killNode(f.Machines[1])
 		f.waitForFailover(f.Machines[1])
 		f.writeMarker()
 		f.deleteTenant()
@@ -177,7 +177,7 @@ func TestPurgeErasesFormerOwnersReplicasAndStandbysAndANodeThatReturns(t *testin
 		require.Equal(t, "node-2", receipt.PendingNodes[0].Node)
 		require.Empty(t, f.findResidue(f.Machines[0], f.Machines[2], f.Machines[3]))
 
-		bringBack()
+		restartNode()
 		f.waitUntilErased()
 		f.waitUntil(func() error {
 			if ids, err := catalog.ListPurgeNotices(f.ctx, f.CloneStore(), layout.NodePurgeNotice.FormatKey("node-2")); err != nil || len(ids) > 0 {
@@ -211,7 +211,7 @@ func TestPurgeLeavesNothingInAnyStateOfTheTenant(t *testing.T) {
 			return "id:" + f.id.String()
 		},
 		"files that only an operator removed": func(f *purgeFixture) string {
-			bringBack := f.takeDown(f.Machines[1])
+			restartNode := f.killNode(f.Machines[1])
 			files := f.Machines[1].Disk.NewProcess(nil)
 			for _, file := range []string{
 				"source-copies/" + name + ".4096", "salvaged/" + f.id.String() + "-1-abcdefgh.sqlite", "retired/" + f.id.String() + "-3-1.records/end",
@@ -219,7 +219,7 @@ func TestPurgeLeavesNothingInAnyStateOfTheTenant(t *testing.T) {
 				file = path.Join(cluster.DataDirectory, file)
 				require.NoError(f.t, errors.Join(vfs.CreateDirectory(files, path.Dir(file)), vfs.WriteFile(files, file, f.search.Marker)))
 			}
-			bringBack()
+			restartNode()
 			requireAnyPart(f.t, f.findResidue(f.Machines[1]), "/source-copies/", "/salvaged/", ".records/")
 			return name
 		},
@@ -355,11 +355,11 @@ func TestPurgeErasesOnlyItsOwnCommitsFromTheQuarantine(t *testing.T) {
 		for tenant, marker := range map[string][]byte{name: f.search.Marker, neighbour: lost.Marker} {
 			f.requireSuccess(f.connect(f.owner).ExecuteSQL(f.ctx, tenant, fmt.Sprintf("INSERT INTO items VALUES ('%s')", marker)))
 		}
-		bringBack := f.takeDown(f.owner)
+		restartNode := f.killNode(f.owner)
 		unblock()
 		f.loseDisks(f.Machines[1:])
 		f.acceptLoss(f.owner)
-		bringBack()
+		restartNode()
 		requireAnyPart(t, f.findResidue(f.owner), "/quarantine/")
 		f.deleteTenant()
 		clear(f.neighbours) // Each has lost its unpublished commits.
@@ -381,7 +381,7 @@ func TestExpiredDataLeavesTheLogsOfAnIdleClusterWithoutAPurge(t *testing.T) {
 		time.Sleep(3 * time.Minute)
 		// Only a purge makes the removal of retired files durable at once.
 		require.Empty(t, slices.DeleteFunc(f.findResidue(f.Machines...), func(file string) bool { return strings.Contains(file, "/data/retired/") }))
-		f.takeDown(f.owner)()
+		f.killNode(f.owner)()
 		f.requireIntactNeighbours()
 	})
 }
@@ -394,7 +394,7 @@ func TestFormerOwnerDoesNotRebuildAPurgedTenantInAnEmptiedBucket(t *testing.T) {
 		receipt, err := f.admin.PurgeTenant(f.ctx, name, confirmedPurge)
 		require.NoError(t, err)
 		require.Len(t, receipt.PendingNodes, 1)
-		f.takeDown(f.Machines[1])() // A later process knows of the purge too.
+		f.killNode(f.Machines[1])() // A later process knows of the purge too.
 		f.emptyBucket()
 		resume()
 		time.Sleep(time.Minute)

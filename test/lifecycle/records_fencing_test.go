@@ -53,10 +53,10 @@ func TestReplacedProcessCannotRepeatItsHandoffOrDeletion(t *testing.T) {
 				f.refuseUploads(catalog.ManifestKey(f.id))
 				waitForCall := startCall(func() (any, error) { return call(f) })
 				time.Sleep(5 * time.Second)
-				bringBack := f.takeDown(f.owner)
+				restartNode := f.killNode(f.owner)
 				require.Error(f.t, waitForCall())
 				f.refuseUploads()
-				bringBack()
+				restartNode()
 				f.requireRowCount(f.admin, 2)
 				require.Equal(f.t, f.owner.ID, f.waitForStatus().Owner)
 
@@ -75,7 +75,7 @@ func TestLateWriteOfAReplacedProcessDoesNotOverrideAnAcknowledgedRetention(t *te
 		settings := adminapi.TenantSettings{Retention: "2000h"}
 		f.requireSuccess(f.admin.UpdateSettings(f.ctx, name, settings))
 		replaced := f.cloneCommitter()
-		f.takeDown(f.owner)()
+		f.killNode(f.owner)()
 		f.requireRowCount(f.admin, 2)
 		f.requireCode(failure.NotOwner, replaced.CheckHasNoSuccessor(f.ctx))
 		f.requireSuccess(f.admin.UpdateSettings(f.ctx, name, settings))
@@ -130,10 +130,10 @@ func TestReplacedProcessCannotResumeItsUndeletion(t *testing.T) {
 		f.refuseUploads(catalog.ManifestKey(f.id))
 		waitForCall := startCall(func() (any, error) { return f.admin.RestoreTenant(f.ctx, name, chain.Point{}) })
 		time.Sleep(5 * time.Second)
-		bringBack := f.takeDown(f.owner)
+		restartNode := f.killNode(f.owner)
 		require.Error(f.t, waitForCall())
 		f.refuseUploads()
-		bringBack()
+		restartNode()
 		require.Equal(f.t, f.owner.ID, f.waitForStatus().Owner)
 
 		f.requireCode(failure.NotOwner, replaced.Update(f.ctx, func(next *manifest.Manifest) error {

@@ -57,13 +57,13 @@ func TestIndexRolledBackAcrossRestartsLosesNothing(t *testing.T) {
 					f.createTenant(2)
 					rollBack := f.commitAcrossRestarts(state)
 					unblock := f.commitUnpublishedRow()
-					bringBack := f.takeDown(f.owner)
+					restartNode := f.killNode(f.owner)
 					unblock()
 					rollBack()
 					require.NoError(f.t, f.checkEveryTxid(), "a restore from the store alone")
 					if ownerState == "erased" {
 						f.owner.Disk.Erase()
-						bringBack()
+						restartNode()
 					}
 					f.requireRowCount(f.admin, 7)
 					f.insertRows(1)
@@ -82,7 +82,7 @@ func TestIndexRolledBackBeyondItsPacksNeedsAnAcceptedLoss(t *testing.T) {
 		f.createTenant(2)
 		id := f.readManifest().Owner.Stream
 		rollBack := f.commitAcrossRestarts(pack.StateSealed)
-		f.takeDown(f.owner)
+		f.killNode(f.owner)
 		rollBack()
 		for _, key := range f.CloneStore().Keys() {
 			if slot, isPack := pack.ParseKey(id, key); isPack && slot.Epoch == 2 {

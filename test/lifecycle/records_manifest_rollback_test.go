@@ -47,7 +47,7 @@ func TestManifestRolledBackToAFormerOwnerLosesNothing(t *testing.T) {
 	for label, changeOwner := range map[string]func(*fixture){
 		"move": func(f *fixture) { f.moveTenant(f.Machines[1]) },
 		"failover": func(f *fixture) {
-			f.takeDown(f.owner)
+			f.killNode(f.owner)
 			f.waitForFailover(f.owner)
 			f.waitForStatus()
 		},
@@ -61,7 +61,7 @@ func TestManifestRolledBackToAFormerOwnerLosesNothing(t *testing.T) {
 				time.Sleep(10 * time.Second)
 				successor := f.FindMachine(f.readManifest().Owner.Stream.Node)
 				f.useOtherNode(f.owner, successor)
-				f.takeDown(successor)
+				f.killNode(successor)
 				rollBack()
 				latest, err := f.restorePoint(chain.Point{})
 				require.NoError(f.t, err)
@@ -116,10 +116,10 @@ func TestManifestRolledBackWithinAnOwnershipUndoesNoChange(t *testing.T) {
 					f.createTenant(2)
 					rollBack := f.saveManifest()
 					testCase.change(f)
-					bringBack := f.takeDown(f.owner)
+					restartNode := f.killNode(f.owner)
 					rollBack()
 					if ownerReturns {
-						bringBack()
+						restartNode()
 					} else {
 						f.waitForFailover(f.owner)
 					}
@@ -171,7 +171,7 @@ func TestDamagedWitnessStopsNothingAndIsRewritten(t *testing.T) {
 				rollBack := f.saveManifest()
 				f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
 				f.damageObjects(action, catalog.WitnessKey(f.id))
-				f.takeDown(f.owner)()
+				f.killNode(f.owner)()
 				f.requireRowCount(f.admin, 2)
 				rollBack()
 				require.EqualValues(f.t, 3, f.readManifest().Compacted.Txid)
@@ -184,9 +184,9 @@ func TestDamagedWitnessStopsNothingAndIsRewritten(t *testing.T) {
 func TestWitnessReplacesBothLostCopiesOfAManifest(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createTenant(2)
-		bringBack := f.takeDown(f.owner)
+		restartNode := f.killNode(f.owner)
 		f.deleteRegister(catalog.ManifestKey(f.id))
-		bringBack()
+		restartNode()
 		witness, err := f.CloneStore().Get(f.ctx, catalog.WitnessKey(f.id))
 		require.NoError(f.t, err)
 		store, err := f.OpenStore(f.ctx)
@@ -209,9 +209,9 @@ func TestOwnerStopsATenantWhoseManifestAndWitnessAreBothRolledBack(t *testing.T)
 				f.requireSuccess(f.admin.RevokeTokens(f.ctx, name, adminapi.RevokeRequest{All: true}))
 				putBack := f.saveObjects(keys...)
 				for range 2 { // A process that has not loaded the tenant keeps the record of its predecessor.
-					bringBack := f.takeDown(f.owner)
+					restartNode := f.killNode(f.owner)
 					rollBack()
-					bringBack()
+					restartNode()
 					time.Sleep(10 * time.Second)
 					_, err := f.admin.ExecuteSQL(f.ctx, name, "SELECT 1")
 					require.ErrorContains(f.t, err, "the store has rolled it back")
@@ -220,11 +220,11 @@ func TestOwnerStopsATenantWhoseManifestAndWitnessAreBothRolledBack(t *testing.T)
 				if isPutBack {
 					putBack()
 				} else {
-					bringBack := f.takeDown(f.owner)
+					restartNode := f.killNode(f.owner)
 					for _, path := range f.owner.ListFiles("store-binding") {
 						require.NoError(f.t, f.owner.Disk.FlipByte(path, 0)) // A damaged file counts as absent.
 					}
-					bringBack()
+					restartNode()
 					f.requireTenantIsRefused()
 					f.deleteObjectsIn(catalog.GetBoundPrefix(f.id))
 				}

@@ -170,9 +170,9 @@ func TestNodeOfTheClusterStartsAfterDamage(t *testing.T) {
 		t.Run(label, func(t *testing.T) {
 			runScenario(t, func(f *fixture) {
 				f.createTenant(2)
-				bringBack := f.takeDown(f.owner)
+				restartNode := f.killNode(f.owner)
 				damage(f)
-				bringBack()
+				restartNode()
 				f.requireRowCount(f.admin, 2)
 			})
 		})
@@ -192,12 +192,12 @@ func TestNodeWithoutABindingStartsWithOnlyTheFilesOfAnInterruptedCreation(t *tes
 			}
 		}
 		require.NotNil(f.t, creator)
-		bringBack := f.takeDown(creator)
+		restartNode := f.killNode(creator)
 		require.Error(f.t, wait())
 		time.Sleep(time.Second)
 		f.refuseUploads()
 		require.NoError(f.t, creator.Disk.NewProcess(nil).Remove(bindingPath))
-		bringBack()
+		restartNode()
 	})
 }
 
@@ -205,16 +205,16 @@ func TestNodeStartsOnADiskOfAnEarlierEpochAndStream(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createTenant(1)
 		image := f.owner.Disk.CaptureImage()
-		f.takeDown(f.owner)()
+		f.killNode(f.owner)()
 		f.requireRowCount(f.admin, 1)
 		f.insertRows(1)
-		bringBack := f.takeDown(f.owner)
+		restartNode := f.killNode(f.owner)
 		f.waitForFailover(f.owner)
-		bringBack()
+		restartNode()
 
-		bringBack = f.takeDown(f.owner)
+		restartNode = f.killNode(f.owner)
 		f.owner.Disk.RestoreImage(image)
-		bringBack()
+		restartNode()
 		f.requireRowCount(f.connect(f.owner), 2)
 	})
 }

@@ -139,7 +139,7 @@ func TestFormerOwnerDoesNotRewriteTheLostManifestOfItsSuccessor(t *testing.T) {
 		f.useOtherNode(f.owner, successor)
 		f.requireRowCount(f.admin, 1)
 		f.insertRows(1)
-		defer f.takeDown(successor)()
+		defer f.killNode(successor)()
 		f.deleteRegister(catalog.ManifestKey(f.id))
 		time.Sleep(time.Minute)
 		resume()

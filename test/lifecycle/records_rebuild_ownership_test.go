@@ -156,7 +156,7 @@ func TestUnroutedTenantOfASilentOwnerKeepsItsNameIfOnlyNamesAreDeleted(t *testin
 		f.requireSuccess(owner.MoveTenant(f.ctx, name, f.owner.ID))
 		time.Sleep(time.Second)
 		f.damageObjects(emulator.DamageDelete, f.listKeysWithPrefix("name")...)
-		defer f.takeDown(f.owner)()
+		defer f.killNode(f.owner)()
 		_, err := f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{})
 		f.requireCode(failure.TenantExists, err)
 		f.requireSuccess(f.admin.CreateTenant(f.ctx, "unused", adminapi.CreateRequest{}))
@@ -173,7 +173,7 @@ func TestUnpublishedTenantOfASilentOwnerKeepsItsNameIfOnlyNamesAreDeleted(t *tes
 			require.NoError(f.t, err)
 		}
 		f.damageObjects(emulator.DamageDelete, f.listKeysWithPrefix("name")...)
-		defer f.takeDown(f.owner)()
+		defer f.killNode(f.owner)()
 		f.refuseUploads()
 		_, err := f.admin.CreateTenant(f.ctx, created.Name, adminapi.CreateRequest{})
 		f.requireCode(failure.TenantExists, err)
@@ -205,7 +205,7 @@ func TestNodeThatLoadsItsTenantsDoesNotDenyTheirLostNames(t *testing.T) {
 func TestFailingObjectOfASilentNodeDoesNotBlockCreations(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createCompactedTenant()
-		defer f.takeDown(f.owner)()
+		defer f.killNode(f.owner)()
 		f.waitForFailover(f.owner)
 		for index, keyPart := range []string{"streams/" + f.owner.ID + "/", f.id.String() + "/manifest"} {
 			f.refuseDownloads(keyPart)

@@ -91,7 +91,7 @@ func TestNodeThatHasFailedOverBlocksNoNameAfterALossInTheStore(t *testing.T) {
 	runWithNodes(t, 4, func(f *fixture) {
 		f.createTenant(1)
 		f.useOtherNode(f.owner)
-		defer f.takeDown(f.owner)()
+		defer f.killNode(f.owner)()
 		f.waitForFailover(f.owner)
 		for _, machine := range f.Machines[1:] {
 			f.deleteRegister(getRecordKey(machine))
@@ -183,7 +183,7 @@ func TestRunningNodesRebuildAnEmptiedBucket(t *testing.T) {
 			f.requireSuccess(register.Read(f.ctx, f.CloneStore(), "nodes/"+machine.ID+"/index"))
 		}
 		require.Equal(f.t, f.id, f.requireOneTenant())
-		f.takeDown(f.owner)
+		f.killNode(f.owner)
 		f.waitForFailover(f.owner)
 		f.requireRowCount(f.admin, 2)
 	})

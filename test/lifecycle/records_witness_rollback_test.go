@@ -32,10 +32,10 @@ func TestFormerOwnerStopsATenantWhoseManifestAndWitnessPrecedeItsMove(t *testing
 				time.Sleep(10 * time.Second)
 				f.useOtherNode(formerOwner, f.Machines[1])
 				if isRestarted {
-					f.takeDown(formerOwner)()
+					f.killNode(formerOwner)()
 					time.Sleep(10 * time.Second)
 				}
-				bringBack := f.takeDown(f.Machines[1])
+				restartNode := f.killNode(f.Machines[1])
 				putBack := f.saveManifestAndWitness()
 				rollBack()
 				time.Sleep(time.Minute)
@@ -43,7 +43,7 @@ func TestFormerOwnerStopsATenantWhoseManifestAndWitnessPrecedeItsMove(t *testing
 				require.ErrorContains(f.t, err, "the store has rolled it back")
 
 				putBack()
-				bringBack()
+				restartNode()
 				f.requireRowCount(f.admin, 4)
 			})
 		})
@@ -54,7 +54,7 @@ func TestRollbackOfManifestAndWitnessAcrossAFailoverServesNoOldState(t *testing.
 	runWithNodes(t, 5, func(f *fixture) {
 		f.createTenant(2)
 		rollBack := f.saveManifestAndWitness()
-		f.takeDown(f.owner)
+		f.killNode(f.owner)
 		f.waitForFailover(f.owner)
 		f.waitForStatus()
 		f.insertRows(2)
@@ -65,7 +65,7 @@ func TestRollbackOfManifestAndWitnessAcrossAFailoverServesNoOldState(t *testing.
 		ownership := f.readManifest().Owner
 		successor := f.FindMachine(ownership.Stream.Node)
 		f.useOtherNode(f.owner, successor)
-		f.takeDown(successor)
+		f.killNode(successor)
 		putBack := f.saveManifest()
 		rollBack()
 		f.requireRollbackIsReported()
@@ -85,13 +85,13 @@ func TestFormerOwnerWithoutARecordOfItsMoveServesNoOldState(t *testing.T) {
 		f.insertRows(2)
 		time.Sleep(10 * time.Second)
 		f.useOtherNode(formerOwner, f.Machines[1])
-		restart := f.takeDown(formerOwner)
+		restart := f.killNode(formerOwner)
 		for _, path := range formerOwner.ListFiles("store-binding") {
 			require.NoError(f.t, formerOwner.Disk.FlipByte(path, 0)) // A damaged file counts as absent.
 		}
 		restart()
 		time.Sleep(10 * time.Second)
-		f.takeDown(f.Machines[1])
+		f.killNode(f.Machines[1])
 		putBack := f.saveManifest()
 		rollBack()
 		f.requireRollbackIsReported()
@@ -161,7 +161,7 @@ func TestRollbackOfManifestAndWitnessWithinAnOwnershipUndoesNoRevocation(t *test
 				rollBack := f.saveManifestAndWitness()
 				f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
 				change(f)
-				f.takeDown(f.owner)
+				f.killNode(f.owner)
 				putBack, expected := f.saveManifest(), f.readManifest()
 				rollBack()
 				f.requireTenantIsRefused()
@@ -180,7 +180,7 @@ func TestReturnToEarlierSettingsIsNoRollback(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createTenant(2)
 		f.applyRetentions("1000h", "2000h", "1000h")
-		f.takeDown(f.owner)
+		f.killNode(f.owner)
 		f.requireRowCount(f.admin, 2)
 	})
 }
@@ -189,7 +189,7 @@ func TestRollbackAcrossAChangeOfOwnerWithoutAMarkerServesNoOldState(t *testing.T
 	runWithNodes(t, 5, func(f *fixture) {
 		f.createTenant(2)
 		rollBack := f.saveManifestAndWitness()
-		f.takeDown(f.owner)
+		f.killNode(f.owner)
 		f.waitForFailover(f.owner)
 		f.waitForStatus()
 		f.insertRows(2)
@@ -198,10 +198,10 @@ func TestRollbackAcrossAChangeOfOwnerWithoutAMarkerServesNoOldState(t *testing.T
 		f.useOtherNode(f.owner, successor)
 		f.deleteObjectsIn("ownerships/") // An earlier release writes neither kind of object.
 		f.deleteObjectsIn(catalog.GetBoundPrefix(f.id))
-		f.takeDown(successor)() // The upgrade.
+		f.killNode(successor)() // The upgrade.
 		f.requireRowCount(f.admin, 4)
 		time.Sleep(10 * time.Second)
-		f.takeDown(successor)
+		f.killNode(successor)
 		rollBack()
 		f.requireRollbackIsReported()
 	})
@@ -225,13 +225,13 @@ func TestRollbackAfterTheFirstLoadUndoesNoRevocationOfAnEarlierRelease(t *testin
 	runScenario(t, func(f *fixture) {
 		f.createTenant(2)
 		time.Sleep(time.Minute)
-		bringBack := f.takeDown(f.owner)
+		restartNode := f.killNode(f.owner)
 		f.rewriteAsEarlierRelease(func(*manifest.Manifest) {})
 		rollBack := f.saveObjects(register.CopyKeys(catalog.ManifestKey(f.id))...)
 		f.rewriteAsEarlierRelease(func(next *manifest.Manifest) { next.Tokens.Epoch++ })
-		bringBack() // The upgrade.
+		restartNode() // The upgrade.
 		f.requireRowCount(f.admin, 2)
-		f.takeDown(f.owner)
+		f.killNode(f.owner)
 		f.deleteObjectsIn(catalog.WitnessKey(f.id))
 		rollBack()
 		f.requireTenantIsRefused()

@@ -49,11 +49,11 @@ func (f *fixture) createRepairWithoutSource(damageFiles func()) {
 	waitForVerify := startCall(func() (adminapi.VerifyResult, error) { return f.admin.VerifyTenant(f.ctx, name) })
 	time.Sleep(2 * time.Second) // The scrub, and the manifest writes of the pending damage and of the repair.
 	require.Equal(f.t, manifest.Repairing, f.readManifest().Protection())
-	bringBack := f.takeDown(f.owner)
+	restartNode := f.killNode(f.owner)
 	require.Error(f.t, waitForVerify())
 	f.refuseUploads()
 	damageFiles()
-	bringBack()
+	restartNode()
 }
 
 func TestVerifyListsTheBaseOfARepairWithoutSourceAsLost(t *testing.T) {
@@ -84,7 +84,7 @@ func TestFailedReplayOnDamagedFilesReportsTheDamageOfTheBackup(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createTenant(3)
 		time.Sleep(5 * time.Minute) // The idle database is checkpointed.
-		bringBack := f.takeDown(f.owner)
+		restartNode := f.killNode(f.owner)
 		successor := f.waitForFailover(f.owner)
 		f.useOtherNode(f.owner, successor)
 		f.waitForStatus()
@@ -92,10 +92,10 @@ func TestFailedReplayOnDamagedFilesReportsTheDamageOfTheBackup(t *testing.T) {
 		f.damageOnlySnapshot()
 		path := f.owner.ListFiles("tenants/" + f.id.String() + "/database.sqlite")[0]
 		require.NoError(f.t, f.owner.Disk.FlipByte(path, 4096+100))
-		f.takeDown(successor)
+		f.killNode(successor)
 		f.acceptLoss(successor)
 		f.waitUntilLossIsListed()
-		bringBack()
+		restartNode()
 		f.moveTenant(f.owner)
 
 		_, err := f.admin.ExecuteSQL(f.ctx, name, "SELECT 1 FROM items")
@@ -114,9 +114,9 @@ func TestVerificationHealsAPageOfTheFileThatMemoryHides(t *testing.T) {
 		require.NoError(f.t, f.owner.Disk.FlipByte(path, 3)) // Page 1 has changed since the checkpoint.
 		f.requireSuccess(f.admin.VerifyTenant(f.ctx, name))
 
-		bringBack := f.takeDown(f.owner)
+		restartNode := f.killNode(f.owner)
 		f.damageOnlySnapshot()
-		bringBack()
+		restartNode()
 		f.requireRowCount(f.admin, 3)
 	})
 }

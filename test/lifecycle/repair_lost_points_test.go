@@ -39,7 +39,7 @@ func TestLostPointWithinASegmentIsRecoveredWithTheLaterTxids(t *testing.T) {
 			runWithSettings(t, settings, func(f *fixture) {
 				f.createTenant(3)
 				time.Sleep(2 * settings.IdleTimeout) // The files are checkpointed at txid 4.
-				snapshotKey, bringBack := f.listKeys(manifest.KindSnapshot)[0], f.takeDown(f.owner)
+				snapshotKey, restartNode := f.listKeys(manifest.KindSnapshot)[0], f.killNode(f.owner)
 				f.useOtherNode(f.owner, f.waitForFailover(f.owner))
 				f.waitForStatus()
 				for range 3 {
@@ -57,7 +57,7 @@ func TestLostPointWithinASegmentIsRecoveredWithTheLaterTxids(t *testing.T) {
 				f.requireSuccess(f.admin.VerifyTenant(f.ctx, name))
 				f.requireLostTxids(1, 2, 3, 4, 5, 6, 7, 8, 9)
 
-				bringBack()
+				restartNode()
 				f.requireRecoveredTxids(4, 5, 6, 7, 8)
 				report, err := f.admin.VerifyTenant(f.ctx, name)
 				require.NoError(f.t, err)
@@ -71,18 +71,18 @@ func TestLostPointWithinASegmentIsRecoveredWithTheLaterTxids(t *testing.T) {
 }
 
 // failOverAtCheckpoint leaves files at txid 4, and no log, on f.owner, which is down. The next owner has txid 7.
-func (f *fixture) failOverAtCheckpoint() (bringBack func()) {
+func (f *fixture) failOverAtCheckpoint() (restartNode func()) {
 	f.createTenant(3)
 	time.Sleep(2 * config.Default().IdleTimeout)
 	image := f.owner.Disk.CaptureImage()
 	f.insertRows(2)
-	bringBack = f.takeDown(f.owner)
+	restartNode = f.killNode(f.owner)
 	f.useOtherNode(f.owner, f.waitForFailover(f.owner))
 	f.waitForStatus()
 	f.insertRows(1)
 	f.owner.Disk.RestoreImage(image)
 	require.NoError(f.t, f.owner.Disk.NewProcess(nil).RemoveAll(cluster.DataDirectory+"/log"))
-	return bringBack
+	return restartNode
 }
 
 func TestLostPointWithinADamagedSegmentIsRecoveredAndExpires(t *testing.T) {
@@ -92,7 +92,7 @@ func TestLostPointWithinADamagedSegmentIsRecoveredAndExpires(t *testing.T) {
 			settings.GCGrace, settings.VerifyInterval = 10*time.Second, 15*time.Second
 			const sweepDelay = 3 * time.Minute // It exceeds the period of the orphan sweep.
 			runWithSettings(t, settings, func(f *fixture) {
-				bringBack := f.failOverAtCheckpoint()
+				restartNode := f.failOverAtCheckpoint()
 				f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
 				segmentKeys := f.listKeys(manifest.KindSegment)
 				require.Len(f.t, segmentKeys, 1)
@@ -101,7 +101,7 @@ func TestLostPointWithinADamagedSegmentIsRecoveredAndExpires(t *testing.T) {
 				f.requireSuccess(f.admin.VerifyTenant(f.ctx, name))
 				f.requireLostTxids(1, 2, 3, 4, 5, 6)
 
-				bringBack()
+				restartNode()
 				f.requireRecoveredTxids(4)
 				time.Sleep(sweepDelay)
 				report, err := f.admin.VerifyTenant(f.ctx, name)
@@ -132,12 +132,12 @@ func TestLostPointWithinADamagedSegmentIsRecoveredAndExpires(t *testing.T) {
 func TestLostPointWithinASkippedRangeIsRecoveredAndListedAgainAfterDamage(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.refuseUploads("/segments/")
-		bringBack := f.failOverAtCheckpoint()
+		restartNode := f.failOverAtCheckpoint()
 		time.Sleep(time.Minute) // The next owner is hydrated.
 		keys := f.listKeys(manifest.KindPack)
 		f.refuseUploads(append(keys, "/segments/")...) // The log replicas would write the packs again.
 		f.damageObjects(emulator.DamageDelete, keys...)
-		restart := f.takeDown(f.FindMachine(f.readManifest().Owner.Stream.Node)) // Its compaction has read the packs.
+		restart := f.killNode(f.FindMachine(f.readManifest().Owner.Stream.Node)) // Its compaction has read the packs.
 		f.refuseUploads(keys...)
 		restart()
 		f.waitForStatus()
@@ -145,7 +145,7 @@ func TestLostPointWithinASkippedRangeIsRecoveredAndListedAgainAfterDamage(t *tes
 		require.NotEmpty(f.t, f.readManifest().ListSkippedRanges())
 		require.Error(f.t, f.checkTxids(4))
 
-		bringBack()
+		restartNode()
 		f.requireRecoveredTxids(4)
 		f.requireLostTxids(1, 2, 3, 5, 6)
 		f.damageObjects(emulator.DamageFlip, f.readManifest().Recovered[0].Snapshot.Chunks[0].Key)
@@ -162,9 +162,9 @@ func TestLostEmptySnapshotOfACreatedTenantIsRegenerated(t *testing.T) {
 				f.damageOnlySnapshot()
 				require.Error(f.t, f.checkTxids(1))
 				if files == "absent" {
-					bringBack := f.takeDown(f.owner)
+					restartNode := f.killNode(f.owner)
 					require.NoError(f.t, f.owner.Disk.NewProcess(nil).Remove(f.listDatabaseFiles(f.owner, "tenants")[0]))
-					bringBack()
+					restartNode()
 				} else {
 					f.requireSuccess(f.admin.VerifyTenant(f.ctx, name))
 				}

@@ -17,7 +17,7 @@ func TestScenarioReplaysExactly(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createTenant(3)
 		fork := f.createFork(name, "copy", "")
-		f.takeDown(f.owner)
+		f.killNode(f.owner)
 		f.waitForFailover(f.owner)
 		f.requireRowCount(f.admin, 3)
 		f.requireExactFork(fork)

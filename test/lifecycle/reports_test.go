@@ -47,7 +47,7 @@ func TestUsageSurvivesMovesRestartsFailoversAndDeletion(t *testing.T) {
 		runRequests()
 		time.Sleep(usage.CheckpointInterval + time.Second)
 		former := f.owner
-		f.takeDown(former)
+		f.killNode(former)
 		f.waitForFailover(former)
 		runRequests()
 		for _, isDryRun := range []bool{true, false, false} {
@@ -102,7 +102,7 @@ func TestVerificationsListScheduledRequestedAndFailedChecks(t *testing.T) {
 		f.requireSuccess(f.admin.VerifyTenant(f.ctx, name))
 		former := f.owner
 		f.useOtherNode(former)
-		f.takeDown(former)
+		f.killNode(former)
 		f.waitForFailover(former)
 		require.Subset(f.t, listSince(start), [][]any{
 			{adminapi.CheckRestore, false, "ok", true}, {adminapi.CheckRestore, true, "ok", true}, {adminapi.CheckVerifyCall, true, "ok", true},

@@ -63,7 +63,7 @@ func TestCommitLogHasUnpublishedCommitsAndOutlastsFailoverAndCompaction(t *testi
 		require.Equal(f.t, unpublished, f.readCommitLog(owner, name, adminapi.CommitQuery{FromTxid: new(chain.Txid(3))}))
 
 		f.useOtherNode(f.owner)
-		f.takeDown(f.owner)
+		f.killNode(f.owner)
 		f.waitForFailover(f.owner)
 		f.requireCommitLog(name, unpublished...)
 		f.commit("UPDATE items SET payload = 1")
@@ -88,7 +88,7 @@ func TestCommitLogListsTheTxidsOfAnAcceptedLoss(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createTenant(1)
 		unblock := f.commitUnpublishedRow()
-		f.takeDown(f.owner)
+		f.killNode(f.owner)
 		unblock()
 		f.loseDisks(f.Machines[1:])
 		f.acceptLoss(f.owner)

@@ -80,7 +80,7 @@ func TestDiffCursorKeepsItsPointsAcrossWritesMovesAndFailover(t *testing.T) {
 			func() { f.commit("DELETE FROM items") },
 			func() { f.moveTenant(f.Machines[1]) },
 			func() {
-				f.takeDown(f.Machines[1])
+				f.killNode(f.Machines[1])
 				f.waitForFailover(f.Machines[1])
 				f.requireRowCount(f.admin, 0)
 			},

@@ -92,7 +92,7 @@ func TestUndoPointOutlastsEarlierDamageAndTheLossOfTheOwnersDisk(t *testing.T) {
 
 				restored, err := f.admin.RestoreTenant(f.ctx, name, chain.AtTxid(0))
 				require.NoError(f.t, err)
-				f.takeDown(f.owner)
+				f.killNode(f.owner)
 				f.owner.Disk.Erase()
 				require.NoError(f.t, f.checkTxids(restored.UndoTxid))
 			})

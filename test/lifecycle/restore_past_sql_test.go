@@ -154,7 +154,7 @@ func TestPastSQLNamesAMissingObjectAndFollowsAFailover(t *testing.T) {
 		f.requireSuccess(f.admin.SnapshotTenant(f.ctx, name))
 		f.insertRows(1)
 		former := f.owner
-		f.takeDown(former)
+		f.killNode(former)
 		f.useOtherNode(former)
 		f.damageObjects("delete", keys...)
 		f.waitForFailover(former)

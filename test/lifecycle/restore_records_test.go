@@ -54,7 +54,7 @@ func TestRestoreIsNotCountedAsACommitAfterItsOwnerDies(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createTenant(9)
 		first := f.rewindToTxid(6)
-		f.takeDown(f.owner)
+		f.killNode(f.owner)
 		require.Empty(f.t, f.readManifest().GetLineage().Links, "only the log has the restore")
 		f.waitForFailover(f.owner)
 		f.requireDiscardedCount(first.UndoTxid, 0)
@@ -73,7 +73,7 @@ func TestResetIsNotCountedAsACommitAfterItsOwnerDies(t *testing.T) {
 		first, err := f.admin.RequestReset(f.ctx, fork.Name, adminapi.RestoreRequest{})
 		require.NoError(f.t, err)
 		owner := f.Machines[slices.IndexFunc(f.Machines, func(machine *cluster.Machine) bool { return machine.ID == first.Owner })]
-		f.takeDown(owner)
+		f.killNode(owner)
 		f.useOtherNode(owner)
 		var second adminapi.RestoreResult
 		f.waitUntil(func() (err error) {
@@ -155,7 +155,7 @@ func TestRestoreWithAKeyRunsOnceWhereverItsOwnerDies(t *testing.T) {
 				var seenCount atomic.Int64
 				f.hook.Store(new(storeHook(func(machine *cluster.Machine, method, _ string) {
 					if machine == f.owner && method == "PUT" && seenCount.Add(1) == int64(putCount) {
-						f.takeDown(machine)
+						f.killNode(machine)
 					}
 				})))
 				request := newRestoreRequest(2, "key")

@@ -200,7 +200,7 @@ func TestStandbyKeepsTheDamagedStateThatASwitchReplaces(t *testing.T) {
 				f.damageObjects(emulator.DamageFlip, f.findSnapshotKey(mistakeTxid), f.findSegmentKey(mistakeTxid))
 				restored := f.switchToTarget()
 				if isOwnerLost {
-					f.takeDown(f.owner)
+					f.killNode(f.owner)
 					f.owner.Disk.Erase()
 				}
 				require.Error(f.t, f.checkTxids(restored.UndoTxid), "the reply waited for a repair")
@@ -221,7 +221,7 @@ func TestSwitchWithoutAStandbyRepairsTheStateThatItReplaces(t *testing.T) {
 		time.Sleep(3 * time.Minute)
 		f.damageObjects(emulator.DamageFlip, f.findSnapshotKey(mistakeTxid), f.findSegmentKey(mistakeTxid))
 		restored := f.rewindToTxid(targetTxid)
-		f.takeDown(f.owner)
+		f.killNode(f.owner)
 		f.owner.Disk.Erase()
 		require.NoError(f.t, f.checkTxids(restored.UndoTxid))
 		f.requireLiveState(targetTxid)
@@ -239,7 +239,7 @@ func TestStandbyFollowsASwitchAndClaimsItsTenant(t *testing.T) {
 		time.Sleep(time.Minute)
 		f.waitUntilNothingIsRetired()
 		f.refuseDownloads("/snapshots/")
-		f.takeDown(f.owner)
+		f.killNode(f.owner)
 		require.Equal(f.t, standby, f.waitForFailover(f.owner))
 		f.requireLiveState(switchedTxid + 2)
 	})
@@ -268,7 +268,7 @@ func TestSwitchToADamagedTargetIsListedAsLostAndCanBeUndone(t *testing.T) {
 				f.requireCode(failure.ObjectCorrupt, err)
 				require.False(f.t, f.waitForStatus().Protected)
 				if isRestarted {
-					f.takeDown(f.owner)()
+					f.killNode(f.owner)()
 					f.waitForStatus()
 				}
 
@@ -345,12 +345,12 @@ func TestSwitchCanBeUndoneIfOneDamagedSnapshotHasItsTargetAndTheStateThatItRepla
 				f.commit("UPDATE bulk SET content = CAST(substr(content, 1, 2990) || randomblob(10) AS BLOB)")
 				standby := f.waitForStandby(nil)
 				f.useOtherNode(f.owner, standby)
-				f.takeDown(standby)() // Its cache has the snapshot.
+				f.killNode(standby)() // Its cache has the snapshot.
 				f.damageTarget()
 				restored := f.switchToTarget()
 				require.Error(f.t, f.checkTxids(restored.UndoTxid))
 				if isOwnerLost {
-					f.takeDown(f.owner)
+					f.killNode(f.owner)
 					f.owner.Disk.Erase()
 				}
 				f.waitUntil(func() error {

@@ -52,7 +52,7 @@ func TestStandbyKeepsADamagedUndoPointThroughTheLossOfTheOwnersDisk(t *testing.T
 		t.Run(label, func(t *testing.T) {
 			runWithDamagedUndoState(t, func(f *fixture, standby *cluster.Machine) {
 				restored := f.rewindToTxid(2)
-				f.takeDown(f.owner)
+				f.killNode(f.owner)
 				f.owner.Disk.Erase()
 				require.Error(f.t, f.checkTxids(restored.UndoTxid), "the reply waited for a repair")
 
@@ -97,7 +97,7 @@ func TestRewindWaitsForTheStoreIfItsStandbyFails(t *testing.T) {
 		},
 		"before the write lock": func(f *fixture, standby *cluster.Machine) adminapi.RestoreResult {
 			return f.rewindBehindAWriter(func() {
-				f.takeDown(standby)
+				f.killNode(standby)
 				time.AfterFunc(10*time.Second, func() { f.refuseUploads() })
 			})
 		},

@@ -70,11 +70,11 @@ func TestNodeWithANewDiskExpiresNothingEarlyDuringASharedStep(t *testing.T) {
 	runWithRetention(t, 10*time.Minute, func(l *timeline) {
 		replaced, erased := l.replaceHead(), l.owner
 		l.stepEveryClock(time.Hour)
-		bringBack := l.takeDown(erased)
+		restartNode := l.killNode(erased)
 		l.waitForFailover(erased)
 		time.Sleep(10 * time.Second) // The new owner's index closes the stepped time.
 		erased.Disk.Erase()
-		bringBack()
+		restartNode()
 		l.moveTenant(erased)
 		l.requireRetainedFor(replaced, 8*time.Minute, 4*time.Minute)
 	})

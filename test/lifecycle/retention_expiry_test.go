@@ -39,7 +39,7 @@ func TestRetentionOfARequestFollowsTheTenantToItsNextOwner(t *testing.T) {
 
 		f.requireSuccess(f.admin.UpdateSettings(f.ctx, name, adminapi.TenantSettings{Retention: "1min"}))
 		former := f.owner
-		f.takeDown(former)
+		f.killNode(former)
 		f.useOtherNode(former)
 		f.waitForFailover(former)
 		time.Sleep(2 * time.Minute)

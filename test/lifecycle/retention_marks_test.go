@@ -126,7 +126,7 @@ func TestMarkOutlastsRetentionMovesAndFailoverWithoutTheHistoryAfterIt(t *testin
 		f.moveTenant(f.Machines[1])
 		f.requireMarkRestores(mark)
 		f.useOtherNode(f.Machines[1])
-		f.takeDown(f.Machines[1])
+		f.killNode(f.Machines[1])
 		f.waitForFailover(f.Machines[1])
 		f.expireHistoryOf(name, f.id)
 		time.Sleep(scrubPeriod)

@@ -88,7 +88,7 @@ func TestRefusalOfDoubleQuotedStringsFollowsTheTenantAndSparesEarlierPoints(t *t
 		f.requireSuccess(f.admin.UpdateSettings(f.ctx, name, adminapi.TenantSettings{Retention: "1000h"}))
 
 		former := f.owner
-		f.takeDown(former)
+		f.killNode(former)
 		f.useOtherNode(former)
 		f.waitForFailover(former)
 		f.requireDoubleQuotedStrings(name, false)

@@ -78,7 +78,7 @@ func TestDeletedTenantSurvivesARestartWithAClockBeyondRetention(t *testing.T) {
 		f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
 		runWithClockOffset(f.owner, beyondRetention, func() {
 			time.Sleep(stepDuration)
-			f.takeDown(f.owner)()
+			f.killNode(f.owner)()
 		})
 		require.NoError(f.t, f.checkEveryTxid())
 		f.requireSuccess(f.admin.ForkTenant(f.ctx, name, "copy", chain.Point{}))
@@ -134,7 +134,7 @@ func TestFailoverAfterAClockCorrectionCommitsAboveTheClosedTime(t *testing.T) {
 		l.setClockErrors(0, 0)
 		time.Sleep(stepDuration)
 
-		l.takeDown(l.owner)
+		l.killNode(l.owner)
 		l.waitForFailover(l.owner)
 		l.waitForStatus()
 		l.insertRows(1)
@@ -154,9 +154,9 @@ func TestRestartDuringADeletionKeepsTheClosedTime(t *testing.T) {
 		f.refuseUploads(f.id.KeyPrefix() + "manifest")
 		wait := startCall(func() (any, error) { return f.admin.DeleteTenant(f.ctx, name) })
 		time.Sleep(2 * time.Minute) // The index drops the detached tenant.
-		bringBack := f.takeDown(f.owner)
+		restartNode := f.killNode(f.owner)
 		f.refuseUploads()
-		bringBack()
+		restartNode()
 		_ = wait() // The outcome is unknown.
 		f.waitUntil(func() error {
 			_, err := f.admin.GetStatusIncludingDeleted(f.ctx, name)

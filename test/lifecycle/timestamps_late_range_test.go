@@ -29,7 +29,7 @@ func (l *timeline) moveAfterHiddenPause() (former *cluster.Machine, inPause time
 	l.commitWithoutSync()
 	time.Sleep(time.Minute)
 	target := l.Machines[(slices.Index(l.Machines, former)+1)%len(l.Machines)]
-	l.takeDown(target)() // The ranges of its next process start after the commit.
+	l.killNode(target)() // The ranges of its next process start after the commit.
 	l.moveTenant(target)
 	time.Sleep(3 * time.Minute) // The collector removes a detached tenant in this time.
 	return former, l.samples[1]
@@ -60,9 +60,9 @@ func TestLaterRangeThatTheManifestRefusesSelectsNoOtherCommit(t *testing.T) {
 func TestCrashOfAFormerOwnerBeforeItFindsARangeSelectsNoOtherCommit(t *testing.T) {
 	runTimeline(t, 3, func(l *timeline) {
 		former, inPause := l.moveAfterHiddenPause()
-		bringBack := l.takeDown(former)
+		restartNode := l.killNode(former)
 		l.hook.Store(nil)
-		bringBack()
+		restartNode()
 		time.Sleep(time.Minute)
 		require.False(l.t, l.checkSample(inPause))
 	})
@@ -78,8 +78,8 @@ func TestPauseThatIsHiddenFromEveryNodeSelectsNoOtherCommitAfterAMove(t *testing
 	const pause = 3 * time.Second
 	for label, afterMove := range map[string]func(l *timeline, former *cluster.Machine){
 		"no further fault":       func(*timeline, *cluster.Machine) {},
-		"the former owner stops": func(l *timeline, former *cluster.Machine) { l.takeDown(former) },
-		"the new owner restarts": func(l *timeline, _ *cluster.Machine) { l.takeDown(l.owner)() },
+		"the former owner stops": func(l *timeline, former *cluster.Machine) { l.killNode(former) },
+		"the new owner restarts": func(l *timeline, _ *cluster.Machine) { l.killNode(l.owner)() },
 		"a second move":          func(l *timeline, _ *cluster.Machine) { l.moveToNextMachine() },
 	} {
 		t.Run(label, func(t *testing.T) {

@@ -94,7 +94,7 @@ func TestClaimCopiesTheRangesInItsOwnSwap(t *testing.T) {
 	runTimeline(t, 3, func(l *timeline) {
 		l.commitWithUnwritableKeys(catalog.ManifestKey(l.id))
 		former := l.owner
-		l.takeDown(former)
+		l.killNode(former)
 		require.Empty(l.t, l.readManifest().UncertainTimes)
 		swaps := make(chan *manifest.Manifest, 1)
 		l.runAfterPut(register.CopyKeys(catalog.ManifestKey(l.id))[1], func(*cluster.Machine) { swaps <- l.readManifest() })
@@ -115,7 +115,7 @@ func TestFormerOwnerSendsALaterRangeToTheManifest(t *testing.T) {
 		provisional := l.readManifest().UncertainTimes[0]
 		require.True(l.t, provisional.IsProvisional())
 		target := l.Machines[(slices.Index(l.Machines, l.owner)+1)%len(l.Machines)]
-		l.takeDown(target)() // The ranges of its next process start after the commit, so they cover none of the former owner's.
+		l.killNode(target)() // The ranges of its next process start after the commit, so they cover none of the former owner's.
 		l.moveTenant(target)
 		l.setClockErrors(0, 0)
 		time.Sleep(2 * time.Minute)
@@ -205,7 +205,7 @@ func TestPauseAndCrashBeforeTheStoreAnswersSelectNoOtherCommit(t *testing.T) {
 		"whole cluster": {3, (*timeline).restartAllNodes},
 		"the paused replicas survive": {3, func(l *timeline, endFaults func()) {
 			former := l.owner
-			l.takeDown(former)
+			l.killNode(former)
 			endFaults()
 			l.waitForFailover(former)
 		}},
@@ -231,10 +231,10 @@ func TestPauseAndCrashBeforeTheStoreAnswersSelectNoOtherCommit(t *testing.T) {
 }
 
 func TestCrashThatAReplicaSurvivesLeavesTheDowntimeExact(t *testing.T) {
-	for label, crash := range map[string]func(l *timeline, others []*cluster.Machine) (bringBack func()){
-		"owner": func(l *timeline, _ []*cluster.Machine) func() { return l.takeDown(l.owner) },
+	for label, crash := range map[string]func(l *timeline, others []*cluster.Machine) (restartNode func()){
+		"owner": func(l *timeline, _ []*cluster.Machine) func() { return l.killNode(l.owner) },
 		"owner and one replica": func(l *timeline, others []*cluster.Machine) func() {
-			bringOwnerBack, releaseReplica := l.takeDown(l.owner), others[0].KeepDown()
+			bringOwnerBack, releaseReplica := l.killNode(l.owner), others[0].KeepDown()
 			others[0].Kill()
 			return func() {
 				releaseReplica()
@@ -249,12 +249,12 @@ func TestCrashThatAReplicaSurvivesLeavesTheDowntimeExact(t *testing.T) {
 				l.commitWithoutSync()
 				txid := l.waitForStatus().CommitTxid
 				time.Sleep(time.Second)
-				bringBack := crash(l, slices.DeleteFunc(slices.Clone(l.Machines), func(other *cluster.Machine) bool { return other == l.owner }))
+				restartNode := crash(l, slices.DeleteFunc(slices.Clone(l.Machines), func(other *cluster.Machine) bool { return other == l.owner }))
 				time.Sleep(sampleDistance)
 				inDowntime := timeSample{chain.Now(), txid}
 				time.Sleep(sampleDistance)
 				l.refuseUploads()
-				bringBack()
+				restartNode()
 				time.Sleep(time.Minute)
 				require.True(l.t, l.checkSample(inDowntime))
 				require.Empty(l.t, l.readManifest().UncertainTimes)

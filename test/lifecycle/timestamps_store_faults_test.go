@@ -100,7 +100,7 @@ func TestTimesOfTheRangeBeforeALostPackRestore(t *testing.T) {
 				key := f.listKeys(manifest.KindPack)[lostIndex]
 				f.refuseUploads("/segments/")
 				f.requireSuccess(f.admin.SnapshotTenant(f.ctx, name))
-				f.takeDown(f.owner)
+				f.killNode(f.owner)
 				f.damageObjects(emulator.DamageDelete, key)
 				f.refuseUploads(key) // A replica would rewrite the pack.
 				f.waitForFailover(f.owner)

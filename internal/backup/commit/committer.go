@@ -174,7 +174,7 @@ func (c *Committer) prepareChange(change func(*manifest.Manifest) error) (*manif
 		return nil, c.NewNotOwnerError()
 	}
 	// A change may assign a whole new manifest, which Encode would accept.
-	if err := current.Manifest.CheckUnderstood(); err != nil {
+	if err := current.Manifest.CheckNoUnknownFields(); err != nil {
 		return nil, err
 	}
 	next := current.Manifest.Clone()

@@ -163,8 +163,8 @@ func (r Repair) repairTenant(ctx context.Context, checker *objectChecker, result
 		return err
 	}
 	m := stored.Manifest
-	if result.Name = m.Name; m.CheckUnderstood() != nil {
-		return m.CheckUnderstood()
+	if result.Name = m.Name; m.CheckNoUnknownFields() != nil {
+		return m.CheckNoUnknownFields()
 	}
 	found, err := checker.checkTenant(ctx, m)
 	if len(found) > 0 || err != nil {

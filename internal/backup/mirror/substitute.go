@@ -42,7 +42,7 @@ func (s *tenantSync) substituteLostSegments(ctx context.Context, next *manifest.
 	var following []manifest.Generation
 	for index, archive := range slices.Backward(next.Archives) {
 		archived, err := catalog.ReadArchive(ctx, stores, archive)
-		if failure.IsDamage(err) || manifest.CheckUnderstood(archived) != nil {
+		if failure.IsDamage(err) || manifest.CheckNoUnknownFields(archived) != nil {
 			break
 		} else if err != nil {
 			return err

@@ -77,7 +77,7 @@ func readStoredManifest(ctx context.Context, target objectstore.Store, id chain.
 	if err != nil {
 		return storedManifest{}, fmt.Errorf("read the target's manifest of tenant %s: %w", id, err)
 	}
-	return stored, stored.CheckUnderstood()
+	return stored, stored.CheckNoUnknownFields()
 }
 
 // tenantSync is one attempt to bring the mirror of a tenant up to date.
@@ -207,7 +207,7 @@ func (s *tenantSync) readOriginal(ctx context.Context) (hasSource bool, err erro
 		return false, newStateError(StateSourceBehind, "the source is compacted through txid %d, and the mirror has txid %d",
 			s.original.Manifest.Compacted.Txid, s.stored.Compacted.Txid)
 	}
-	return true, s.original.Manifest.CheckUnderstood()
+	return true, s.original.Manifest.CheckNoUnknownFields()
 }
 
 // prepareStoredManifest writes what does not wait for data. A new tenant gets a fence, so that the write of its state is

@@ -185,7 +185,7 @@ func (r *Registry) readForkState(ctx context.Context, pin manifest.Pin, proofs *
 	case fork.Manifest.IsShared():
 		return forkShared, nil
 	}
-	if err := fork.Manifest.CheckUnderstood(); err != nil || fork.Manifest.NeedsSourcePin() {
+	if err := fork.Manifest.CheckNoUnknownFields(); err != nil || fork.Manifest.NeedsSourcePin() {
 		return forkDependent, err
 	}
 	if err := proofs.Acquire(ctx, 1); err != nil {

@@ -25,8 +25,8 @@ type Status struct {
 	SnapshotPendingSince chain.Time
 }
 
-// Status returns the state of the backup.
-func (p *Position) Status() Status {
+// GetStatus returns the state of the backup.
+func (p *Position) GetStatus() Status {
 	state, m := p.advance()
 	_, isLost := m.FindLostRange(state.txid)
 	status := Status{

@@ -100,7 +100,7 @@ func addUnreported(m *manifest.Manifest, findings verify.Findings) {
 // CompleteReport returns findings and the manifest's unreported ones, which it removes.
 func (r *Reporter) CompleteReport(ctx context.Context, findings verify.Findings) (Report, error) {
 	r.hasRestoreDamage.Store(false)
-	unreported, status := r.Committer.Manifest().Unreported, r.Position.Status()
+	unreported, status := r.Committer.Manifest().Unreported, r.Position.GetStatus()
 	for _, finding := range unreported {
 		if findings[finding.Key] == nil {
 			findings[finding.Key] = &failure.Error{Key: finding.Key, Code: finding.Code, Message: finding.Message}

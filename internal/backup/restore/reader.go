@@ -45,7 +45,7 @@ func Open(ctx context.Context, store objectstore.Store, tenant chain.TenantID) (
 func OpenVerified(ctx context.Context, store objectstore.Store, tenant chain.TenantID) (*Reader, error) {
 	current, err := catalog.ReadVerified(ctx, store, tenant)
 	if err == nil {
-		err = current.Manifest.CheckUnderstood()
+		err = current.Manifest.CheckNoUnknownFields()
 	}
 	if err == nil && current.Manifest.GetState() == manifest.Fence {
 		err = failure.NewMissing(register.CopyKeys(catalog.ManifestKey(tenant))[0])

@@ -61,7 +61,7 @@ func writeArchive(ctx context.Context, tenant *resources.Tenant, m *manifest.Man
 		if extended, err = catalog.ReadUnlessLost(ctx, tenant.DataStore, m, m.Archives[lastIndex]); err != nil {
 			return nil, err
 		}
-		if manifest.CheckUnderstood(extended) != nil {
+		if manifest.CheckNoUnknownFields(extended) != nil {
 			extended = nil // A new archive follows the one that this release must not rewrite.
 		}
 	}

@@ -98,7 +98,7 @@ func (c *Collector) CollectGarbage(ctx context.Context) error {
 		return err
 	}
 	m := c.Committer.Manifest()
-	if err := m.CheckUnderstood(); err != nil {
+	if err := m.CheckNoUnknownFields(); err != nil {
 		return err
 	}
 	if isExpiryComplete(m) {

@@ -81,7 +81,7 @@ func PlanExpiry(ctx context.Context, store objectstore.Store, m *manifest.Manife
 			if generations, err = catalog.ReadUnlessLost(ctx, store, m, m.Archives[listIndex]); err != nil {
 				return nil, err
 			}
-			if manifest.CheckUnderstood(generations) != nil {
+			if manifest.CheckNoUnknownFields(generations) != nil {
 				// Only what precedes the archive may expire.
 				break
 			}

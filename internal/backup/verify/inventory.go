@@ -77,7 +77,7 @@ func readArchiveObjects(
 	generations, err := catalog.ReadUnlessLost(ctx, store, m, archive)
 	template := Object{
 		Kind: manifest.KindArchive, Archive: &archive, BaseTxid: archive.Base.Txid, EndTxid: archive.Base.Txid,
-		IsUnreadableList: generations == nil, NotUnderstood: manifest.CheckUnderstood(generations),
+		IsUnreadableList: generations == nil, NotUnderstood: manifest.CheckNoUnknownFields(generations),
 	}
 	return appendObjects(nil, template, archive.Copies[:]), generations, Findings{}.AddDamage(err)
 }

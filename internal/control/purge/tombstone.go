@@ -111,7 +111,7 @@ func (s *Service) commitTombstone(ctx context.Context, planned *manifest.Manifes
 
 // markExpiredTenant needs no owner: current already references nothing that could be restored.
 func (s *Service) markExpiredTenant(ctx context.Context, current *catalog.Verified) (*catalog.Verified, error) {
-	if err := current.Manifest.CheckUnderstood(); err != nil {
+	if err := current.Manifest.CheckNoUnknownFields(); err != nil {
 		return nil, failure.Errorf(failure.Conflict, "%s", err.Error())
 	}
 	next := current.Manifest.Clone()

@@ -41,7 +41,7 @@ func (p *chainPlan) checkArchives(ctx context.Context) error {
 		if canMove = canMove && generations != nil; !canMove {
 			continue
 		}
-		if err := manifest.CheckUnderstood(generations); err != nil {
+		if err := manifest.CheckNoUnknownFields(generations); err != nil {
 			return err
 		}
 		m.Damaged = slices.DeleteFunc(m.Damaged, func(mark manifest.Damage) bool {

@@ -123,7 +123,7 @@ func (r *recovery) readTenant(ctx context.Context, t *tenant) (err error) {
 	if t.name = t.original.Manifest.Name; t.original.Manifest.GetState() != manifest.Fence {
 		t.next = t.original.Manifest.Clone()
 	}
-	return t.original.Manifest.CheckUnderstood()
+	return t.original.Manifest.CheckNoUnknownFields()
 }
 
 // planChains plans each fork after its source, whose plan shows whether the fork's base restores.

@@ -69,7 +69,7 @@ func (e eviction) isDue() bool {
 
 // isBackupComplete reports whether no repair or snapshot depends on the files.
 func (e eviction) isBackupComplete() bool {
-	status := e.tenant.getBackup().Status()
+	status := e.tenant.getBackup().GetStatus()
 	return status.Protected && status.SnapshotPendingSince == 0
 }
 

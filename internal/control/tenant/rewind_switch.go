@@ -47,7 +47,7 @@ func (r *restoration) findSwitchPageCount() int {
 	t, current := r.tenant, r.tenant.getBackup().Manifest()
 	minBytes := t.host.Config.RewindSwitchBytes
 	if !r.options.maySwitch || minBytes == 0 || !t.host.isUpgraded() || !r.target.isOwnPoint() ||
-		current.IsBeforeHistory(r.target.position.Txid) || current.DependsOnSource() || current.PendingName != nil || !t.getBackup().Status().Protected {
+		current.IsBeforeHistory(r.target.position.Txid) || current.DependsOnSource() || current.PendingName != nil || !t.getBackup().GetStatus().Protected {
 		return 0
 	}
 	return max(int(minBytes/int64(current.PageSize)), int(r.target.position.PageCount/minSwitchShare), 1)

@@ -39,7 +39,7 @@ func (t *Tenant) GetStatus(ctx context.Context) (adminapi.TenantStatus, error) {
 
 // LocalStatus is GetStatus without the check that this node still owns the tenant.
 func (t *Tenant) LocalStatus() adminapi.TenantStatus {
-	current, state := t.getBackup().Manifest(), t.getBackup().Status()
+	current, state := t.getBackup().Manifest(), t.getBackup().GetStatus()
 	commitTxid, deletedAt := t.log.DurableTxid(), current.DeletedAt
 	if current.PendingName != nil {
 		deletedAt = current.PendingName.DeletedAt

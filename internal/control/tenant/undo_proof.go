@@ -48,7 +48,7 @@ func (t *Tenant) startsUndoGeneration() bool {
 func (p *undoProof) proveRecentState(ctx context.Context, pages *pagestore.Store, listReplacedPages func() ([]uint32, error)) error {
 	t := p.tenant
 	// A standby keeps an undo point only for its generation.
-	p.usesStandby = p.usesStandby && t.getBackup().Manifest().Standby != "" && t.startsUndoGeneration() && t.getBackup().Status().Protected
+	p.usesStandby = p.usesStandby && t.getBackup().Manifest().Standby != "" && t.startsUndoGeneration() && t.getBackup().GetStatus().Protected
 	if !p.usesStandby {
 		return p.proveInStore(ctx, pages, listReplacedPages)
 	}

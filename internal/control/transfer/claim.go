@@ -30,7 +30,7 @@ func (t *Target) PrepareClaim(ctx context.Context, previous *catalog.Verified) (
 	if index == nil {
 		return nil, err
 	}
-	if err := previous.Manifest.CheckUnderstood(); err != nil {
+	if err := previous.Manifest.CheckNoUnknownFields(); err != nil {
 		return nil, err
 	}
 	if len(index.Losses) > 0 {

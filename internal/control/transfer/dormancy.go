@@ -75,7 +75,7 @@ func (t *Target) PrepareDormantClaim(previous *catalog.Verified) (*Claim, error)
 	owner.Stream, owner.Epoch = t.service.Stream.ID(), owner.Epoch+1
 	reader := restore.NewReader(t.service.Store, previous.Manifest, &stream.Tail{})
 	prepared := &Claim{target: t, previous: previous, reader: reader, ownerChange: ownerChange{owner: owner}}
-	return prepared, previous.Manifest.CheckUnderstood()
+	return prepared, previous.Manifest.CheckNoUnknownFields()
 }
 
 // HasJoinedAfter reports whether this node's stream has the tenant attached in a later ownership epoch than owner's.

@@ -108,7 +108,7 @@ func (i incomingMove) checkMove(current *manifest.Manifest) error {
 		return action.NewDrainingError(failure.Conflict, service.Config.NodeID)
 	}
 	if i.owner == nil {
-		return current.CheckUnderstood()
+		return current.CheckNoUnknownFields()
 	}
 	// A delayed request must not follow the attachment of a later attempt or move.
 	tail, owner := service.Stream.Tail(i.target.id), i.owner
@@ -117,5 +117,5 @@ func (i incomingMove) checkMove(current *manifest.Manifest) error {
 		return failure.Errorf(failure.Conflict, "tenant %s has advanced beyond ownership epoch %d at txid %d",
 			i.target.id, owner.Epoch, owner.Start.Txid)
 	}
-	return current.CheckUnderstood()
+	return current.CheckNoUnknownFields()
 }

@@ -35,9 +35,9 @@ type Binding struct {
 	unknown unknownField
 }
 
-// Encode validates m and returns its stored form. It refuses a manifest that fails CheckUnderstood.
+// Encode validates m and returns its stored form. It refuses a manifest that fails CheckNoUnknownFields.
 func Encode(m *Manifest) ([]byte, error) {
-	if err := cmp.Or(m.CheckUnderstood(), m.Validate()); err != nil {
+	if err := cmp.Or(m.CheckNoUnknownFields(), m.Validate()); err != nil {
 		return nil, err
 	}
 	return encodeEnvelope(m.selectFormat(), m), nil
@@ -77,9 +77,9 @@ func Decode(data []byte) (_ *Manifest, err error) {
 	return m, nil
 }
 
-// EncodeArchive validates generations and returns their stored form. It refuses any that fail CheckUnderstood.
+// EncodeArchive validates generations and returns their stored form. It refuses any that fail CheckNoUnknownFields.
 func EncodeArchive(generations []Generation) ([]byte, error) {
-	if err := cmp.Or(CheckUnderstood(generations), validateGenerations(generations)); err != nil {
+	if err := cmp.Or(CheckNoUnknownFields(generations), validateGenerations(generations)); err != nil {
 		return nil, err
 	}
 	return encodeEnvelope(archiveFormat, generations), nil

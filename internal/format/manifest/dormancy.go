@@ -7,7 +7,7 @@ func (m *Manifest) IsDormant() bool { return m.DormantAt != 0 }
 
 // NeedsOwner is false if m is deleted, and no fork, snapshot, repair or garbage collection waits for its owner.
 func (m *Manifest) NeedsOwner() bool {
-	if m.GetState() != Deleted || m.Retention.Period == 0 || m.PendingName != nil || m.CheckUnderstood() != nil {
+	if m.GetState() != Deleted || m.Retention.Period == 0 || m.PendingName != nil || m.CheckNoUnknownFields() != nil {
 		return true
 	}
 	for index := range m.Generations {

@@ -26,25 +26,25 @@ func (f unknownField) explainError(validationErr error) error {
 	return validationErr
 }
 
-// CheckUnderstood returns chain.ErrUnsupportedVersion if the stored form of m has an unknown field at any depth.
-func (m *Manifest) CheckUnderstood() error {
+// CheckNoUnknownFields returns chain.ErrUnsupportedVersion if the stored form of m has an unknown field at any depth.
+func (m *Manifest) CheckNoUnknownFields() error {
 	if err := m.unknown.checkEmpty(); err != nil {
 		return err
 	}
 	// Expiry moves generations from an archive into the manifest.
 	for _, garbage := range m.Garbage {
-		if err := CheckUnderstood(garbage.Generations); err != nil {
+		if err := CheckNoUnknownFields(garbage.Generations); err != nil {
 			return err
 		}
 	}
-	return CheckUnderstood(m.Held)
+	return CheckNoUnknownFields(m.Held)
 }
 
-// CheckUnderstood returns chain.ErrUnsupportedVersion if the stored form of b has an unknown field.
-func (b Binding) CheckUnderstood() error { return b.unknown.checkEmpty() }
+// CheckNoUnknownFields returns chain.ErrUnsupportedVersion if the stored form of b has an unknown field.
+func (b Binding) CheckNoUnknownFields() error { return b.unknown.checkEmpty() }
 
-// CheckUnderstood returns chain.ErrUnsupportedVersion if any of generations is from an archive with an unknown field.
-func CheckUnderstood(generations []Generation) error {
+// CheckNoUnknownFields returns chain.ErrUnsupportedVersion if any of generations is from an archive with an unknown field.
+func CheckNoUnknownFields(generations []Generation) error {
 	for index := range generations {
 		if err := generations[index].unknown.checkEmpty(); err != nil {
 			return err

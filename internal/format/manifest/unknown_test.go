@@ -59,7 +59,7 @@ func TestRecordWithAnUnknownFieldAtAnyDepthIsReadButNeverRewritten(t *testing.T)
 		binding, err := manifest.DecodeBinding(variant)
 		require.NoError(t, err)
 		require.Equal(t, m.Name, binding.Name)
-		require.ErrorIs(t, binding.CheckUnderstood(), chain.ErrUnsupportedVersion)
+		require.ErrorIs(t, binding.CheckNoUnknownFields(), chain.ErrUnsupportedVersion)
 	}
 }
 

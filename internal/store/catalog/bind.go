@@ -61,7 +61,7 @@ func UndoNameRollback(ctx context.Context, store objectstore.Store, name string)
 		return err
 	}
 	newest, err := findNewest(binding.Tenant)
-	if err = cmp.Or(err, binding.CheckUnderstood()); err != nil || newest == binding.Tenant {
+	if err = cmp.Or(err, binding.CheckNoUnknownFields()); err != nil || newest == binding.Tenant {
 		return err
 	}
 	return binder{store: store, name: name, id: newest}.swapBinding(ctx, previous)
@@ -123,7 +123,7 @@ func (b binder) tryBindName(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := binding.CheckUnderstood(); err != nil {
+	if err := binding.CheckNoUnknownFields(); err != nil {
 		return err
 	}
 	return b.swapBinding(ctx, previous)

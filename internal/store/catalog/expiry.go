@@ -30,7 +30,7 @@ type finalBound struct {
 // It stores the final bound first.
 func ProveRecordsExpired(ctx context.Context, store objectstore.Store, current *Verified) (deletion.Proof, error) {
 	m, id := current.Manifest, current.Manifest.Tenant
-	if err := m.CheckUnderstood(); err != nil || m.GetState() != manifest.Expired || len(m.Pins) > 0 {
+	if err := m.CheckNoUnknownFields(); err != nil || m.GetState() != manifest.Expired || len(m.Pins) > 0 {
 		return deletion.Proof{}, err
 	}
 	formerKey := formatFormerPrefix(m.Name) + id.String()

@@ -34,7 +34,7 @@ func writeHolder(ctx context.Context, store objectstore.Store, name string, id c
 	if err != nil || holder.Tenant == id {
 		return err
 	}
-	if err := holder.CheckUnderstood(); err != nil {
+	if err := holder.CheckNoUnknownFields(); err != nil {
 		return err
 	}
 	// The condition keeps a delayed request from replacing a later holder.

@@ -34,7 +34,7 @@ func RecreateDormantManifest(ctx context.Context, store objectstore.Store, id ch
 		return false, err
 	}
 	known := stored.content
-	if err := cmp.Or(known.Manifest.CheckUnderstood(), CheckNotRolledBack(ctx, store, known)); err != nil {
+	if err := cmp.Or(known.Manifest.CheckNoUnknownFields(), CheckNotRolledBack(ctx, store, known)); err != nil {
 		return false, ignoreDamage(err)
 	}
 	known.witness = stored.compareWith(known)

@@ -137,7 +137,7 @@ func ReadCompactedTxid(ctx context.Context, store objectstore.Store, id chain.Te
 	if err != nil {
 		return 0, err
 	}
-	if err := current.Manifest.CheckUnderstood(); err != nil {
+	if err := current.Manifest.CheckNoUnknownFields(); err != nil {
 		return 0, err
 	}
 	switch current.Manifest.GetState() {

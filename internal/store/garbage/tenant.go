@@ -29,7 +29,7 @@ func ProveUnreferenced(
 ) iter.Seq2[deletion.Proof, error] {
 	m := current.Manifest
 	return func(yield func(deletion.Proof, error) bool) {
-		if err := m.CheckUnderstood(); err != nil {
+		if err := m.CheckNoUnknownFields(); err != nil {
 			yield(deletion.Proof{}, err)
 			return
 		}
@@ -69,7 +69,7 @@ func proveOwnKeys(tenant chain.TenantID, rule layout.DeletionRule, keys []string
 func listEntryKeys(ctx context.Context, store objectstore.Store, entry manifest.Garbage, held []manifest.Generation) iter.Seq2[[]string, error] {
 	return func(yield func([]string, error) bool) {
 		yieldGenerations := func(generations []manifest.Generation) bool {
-			if err := manifest.CheckUnderstood(generations); err != nil {
+			if err := manifest.CheckNoUnknownFields(generations); err != nil {
 				yield(nil, err)
 				return false
 			}
@@ -146,7 +146,7 @@ func ProveMirroredUnreferenced(stored *manifest.Manifest, cutoff chain.Time, isR
 func ProveDataExpired(ctx context.Context, store objectstore.Store, current *catalog.Verified) iter.Seq2[deletion.Proof, error] {
 	m := current.Manifest
 	return func(yield func(deletion.Proof, error) bool) {
-		if err := m.CheckUnderstood(); err != nil {
+		if err := m.CheckNoUnknownFields(); err != nil {
 			yield(deletion.Proof{}, err)
 			return
 		}
