@@ -16,6 +16,7 @@ import (
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/layout"
+	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/register"
 	"bilberry.dev/bilberry/internal/tools/devcluster"
 )
@@ -27,14 +28,18 @@ func (f *fixture) readSourceManifest(id chain.TenantID) *manifest.Manifest {
 }
 
 func (f *fixture) editTargetManifest(id chain.TenantID, edit func(*manifest.Manifest)) {
-	value, err := register.Read(f.t.Context(), f.openTarget(), catalog.ManifestKey(id))
+	f.editManifest(f.openTarget(), id, edit)
+}
+
+func (f *fixture) editManifest(store objectstore.Store, id chain.TenantID, edit func(*manifest.Manifest)) {
+	value, err := register.Read(f.t.Context(), store, catalog.ManifestKey(id))
 	require.NoError(f.t, err)
 	m, err := manifest.Decode(value.Data)
 	require.NoError(f.t, err)
 	edit(m)
 	data, err := manifest.Encode(m)
 	require.NoError(f.t, err)
-	f.requireSuccess(register.Overwrite(f.t.Context(), f.openTarget(), catalog.ManifestKey(id), value, 0, data))
+	f.requireSuccess(register.Overwrite(f.t.Context(), store, catalog.ManifestKey(id), value, 0, data))
 }
 
 // importTenant makes a tenant with the table items, whose first snapshot has an object and cannot be regenerated.

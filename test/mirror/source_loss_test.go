@@ -17,6 +17,7 @@ import (
 	"bilberry.dev/bilberry/internal/backup/mirror"
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/layout"
 	"bilberry.dev/bilberry/internal/store/objectstore"
@@ -217,4 +218,30 @@ func checkFirstCopyOmitsSnapshot(t *testing.T, generationIndex int, readErr erro
 		_, err := f.openTarget().Get(t.Context(), snapshotKeys[generationIndex])
 		return errors.Join(err, f.tryRestoreFromAnyBranch(id, f.histories[id][0]))
 	})
+}
+
+func TestFirstCopyWaitsForAnUnreadableSnapshotThatFollowsALostSegment(t *testing.T) {
+	f := startFixture(t, devcluster.Options{NodeCount: 1})
+	id := f.importTenant("shop")
+	f.insertRows("shop", 1)
+	f.requireSuccess(f.admin.SnapshotTenant(t.Context(), "shop"))
+	last := f.publishRows("shop", 1)
+	f.compactTenants("shop")
+	require.NoError(t, f.Nodes[0].Stop())
+	generations := f.readSourceManifest(id).Generations
+	segmentKey := generations[0].Segments[0].Objects[0].Key
+	require.NoError(t, f.openSource().Delete(t.Context(), segmentKey))
+	f.editManifest(f.openSource(), id, func(m *manifest.Manifest) {
+		m.Damaged = append(m.Damaged, manifest.Damage{
+			Key: segmentKey, Kind: manifest.KindSegment, Code: failure.ObjectMissing, Generation: generations[0].ID,
+		})
+	})
+
+	unreadableKeys := []string{generations[1].Snapshot.Chunks[0].Key}
+	source := failingKeyStore{f.openSource(), unreadableKeys, objectstore.NewUnreadableError("chunk", io.ErrUnexpectedEOF)}
+	report, err := runPass(t.Context(), source, f.openTarget())
+	require.NoError(t, err)
+	assert.Equal(t, 1, report.CountTenants(mirror.StateFailed))
+	f.mirrorOnce()
+	f.requireRestore(last, "shop")
 }

@@ -58,13 +58,17 @@ type omission struct {
 
 // checkRestoresWithout returns the error of one of omissions unless the latest point of m restores without them all.
 func checkRestoresWithout(m *manifest.Manifest, omissions []omission) error {
-	m = m.Clone()
+	m, latestIndex := m.Clone(), m.FindLatestSnapshotIndex()
 	for index, generation := range m.Generations {
 		if slices.ContainsFunc(omissions, func(o omission) bool { return o.Kind == manifest.KindSnapshot && o.Generation == generation.ID }) {
 			m.Generations[index].Superseded = true
 		}
 	}
-	path := m.Generations[m.FindLatestSnapshotIndex():]
+	firstIndex := m.FindLatestSnapshotIndex()
+	path := m.Generations[firstIndex:]
+	if hasMarkedCommits(m, m.Generations[firstIndex:latestIndex]) {
+		return omissions[0].err
+	}
 	for _, o := range omissions {
 		isOnPath := slices.ContainsFunc(path, func(generation manifest.Generation) bool { return generation.ID == o.Generation })
 		if !m.HasLatestSnapshot() || isOnPath && o.Kind != manifest.KindSnapshot {
@@ -72,6 +76,14 @@ func checkRestoresWithout(m *manifest.Manifest, omissions []omission) error {
 		}
 	}
 	return nil
+}
+
+// hasMarkedCommits reports whether m marks a segment or pack of generations as damaged.
+func hasMarkedCommits(m *manifest.Manifest, generations []manifest.Generation) bool {
+	return slices.ContainsFunc(m.Damaged, func(damage manifest.Damage) bool {
+		return damage.Kind != manifest.KindSnapshot &&
+			slices.ContainsFunc(generations, func(generation manifest.Generation) bool { return generation.ID == damage.Generation })
+	})
 }
 
 // copyObjects returns once the target has every object of next, except those that the source has marked and lost.
