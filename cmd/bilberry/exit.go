@@ -23,7 +23,7 @@ const exitCodeHelp = `Exit codes:
     1  any other failure
     2  invalid arguments or request
     3  the tenant, node or operation does not exist
-    4  the point is not backed up yet, or has expired
+    4  the point is not backed up yet, has expired, was not captured, or is an uncertain timestamp
     5  a stored object is missing or corrupt
     6  temporarily unavailable; the command may be repeated
     7  the token is missing, invalid or insufficient
@@ -87,7 +87,7 @@ func executeCommand(ctx context.Context, root *cobra.Command, arguments []string
 	if isJSONOutput(command) || slices.Contains(arguments, "--json") {
 		_ = json.NewEncoder(root.ErrOrStderr()).Encode(failure.From(err))
 	} else {
-		root.PrintErrln("bilberry:", err)
+		root.PrintErrln("bilberry:", formatError(command, err))
 	}
 	// A signal is the normal end of a node, so an error of its shutdown keeps its own exit code.
 	if ctx.Err() != nil && command.Name() != "node" || errors.Is(err, errPromptInterrupted) {

@@ -13,12 +13,14 @@ import (
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:   "bilberry",
-		Short: "Host SQLite databases with continuous backup, point-in-time restore and forks",
-		Long:  "Host SQLite databases with continuous backup, point-in-time restore and forks.\n\n" + exitCodeHelp,
+		Short: "Back up every commit of SQLite databases, and query, fork or restore any point",
+		Long: "Back up every commit of SQLite databases, and query, fork or restore any point.\n" +
+			"A cluster hosts a database, or an agent follows an application's file.\n\n" + exitCodeHelp,
 		Example: `  bilberry dev
   bilberry tenant create shop
   bilberry sql shop "CREATE TABLE orders (id INTEGER PRIMARY KEY, total)"
-  bilberry tenant fork shop shop-before --timestamp "10m ago"`,
+  bilberry tenant fork shop shop-before --txid 1
+  bilberry agent --directory /srv/tenants --spool-directory /var/lib/bilberry-agent`,
 		Version:       getVersion(),
 		SilenceUsage:  true,
 		SilenceErrors: true,

@@ -187,7 +187,8 @@ func (f restoreFlags) printReceipt(command *cobra.Command, name string, point ch
 	}
 	if point == (chain.Point{}) && !receipt.Sealed {
 		receipt.Warnings = append(receipt.Warnings,
-			fmt.Sprintf("the owner's log is not sealed, so commits after %s may be missing", formatTime(receipt.CompleteThrough)))
+			fmt.Sprintf("commits after %s may be missing, because the tenant is still served or followed, or its node has crashed",
+				formatTime(receipt.CompleteThrough)))
 	}
 	for _, warning := range receipt.Warnings {
 		command.PrintErrln("bilberry: warning:", warning)

@@ -67,7 +67,9 @@ violate a constraint, is a conflict. By default one conflict leaves the database
 }
 
 // addUndoFlags accepts --force as the other restoring commands do, although an undo needs none: it keeps later writes.
+// It also makes the errors of command name its flags.
 func addUndoFlags(command *cobra.Command) {
+	command.Annotations = map[string]string{requestFlagsAnnotation: ""}
 	command.Flags().Bool("force", false, "accepted as by tenant restore, and not needed")
 	_ = command.Flags().MarkHidden("force") // The flag exists.
 }

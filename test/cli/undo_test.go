@@ -49,7 +49,7 @@ func TestRevertAndRestoreTable(t *testing.T) {
 	s.requireFailure(8, `{"rowid":2}  update     changed   5`, revert("--txid", "4")...)
 	s.requireFailure(8, `"conflict_count":1,"conflicts":[{"table":"orders"`, revert("--txid", "4", "--json")...)
 	s.requireFailure(8, "only 0 may be skipped", revert("--txid", "4", "--on-conflict", "skip", "--max-conflict-count", "0")...)
-	s.requireFailure(2, "and on_conflict skip", revert("--txid", "4", "--max-conflict-count", "1")...)
+	s.requireFailure(2, "and --on-conflict skip", revert("--txid", "4", "--max-conflict-count", "1")...)
 	s.requireFailure(8, "undoes only row changes", revert("--txid", "1")...)
 	s.requireFailure(4, "its latest commit is txid 5", revert("--txid", "6")...)
 	s.requireFailure(3, `no table "absent"`, revert("--txid", "4", "--table", "absent")...)
@@ -69,7 +69,7 @@ func TestRevertAndRestoreTable(t *testing.T) {
 		return append([]string{"tenant", "restore-table", "shop"}, arguments...)
 	}
 	s.run("tenant", "mark", "shop", "first", "--txid", "2")
-	s.requireFailure(8, "exists", restore("orders", "--mark", "first")...)
+	s.requireFailure(8, "exists; pass --replace to drop it, or --new-name", restore("orders", "--mark", "first")...)
 	s.requireFailure(2, "replace needs a txid", restore("orders", "--replace")...)
 	s.requireFailure(2, "name the table once", restore("--txid", "2")...)
 	s.requireFailure(2, "sqlite_", restore("orders", "--txid", "2", "--new-name", "sqlite_x")...)
