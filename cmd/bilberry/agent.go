@@ -42,7 +42,8 @@ func newAgentCommand() *cobra.Command {
 		Short: "Back up the SQLite files of an application, where they are",
 		Long: `Back up the SQLite files of an application, where they are.
 
-Each matching file, which must be in WAL mode, feeds a read-only tenant that has the file's name without its extension.
+Each matching file, which must be in WAL mode, feeds a read-only tenant that has the file's name without its extension,
+after --name-prefix. With an agent token, that must start with the token's prefix.
 Every commit becomes a txid. The application needs no change, and files may come and go. A file that cannot be
 followed is logged with the cause, and tried again. Run the agent as the application's user.`,
 		Example: `  bilberry agent --directory /srv/tenants --pattern '*.db' --spool-directory /var/lib/bilberry-agent`,

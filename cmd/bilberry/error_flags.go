@@ -2,6 +2,7 @@ package main
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -22,12 +23,20 @@ func formatError(command *cobra.Command, err error) string {
 	return fieldPattern.ReplaceAllStringFunc(err.Error(), func(match string) string {
 		groups := fieldPattern.FindStringSubmatch(match)
 		prefix, name := groups[1], strings.ReplaceAll(groups[2]+groups[3], "_", "-")
-		if command.Flag(name) == nil {
+		if !hasRequestFlag(command, name) {
 			return match
 		}
 		if groups[2] != "" {
 			prefix += "pass "
 		}
 		return prefix + "--" + name
+	})
+}
+
+// hasRequestFlag includes the annotated siblings of command, which its errors may recommend.
+func hasRequestFlag(command *cobra.Command, name string) bool {
+	return slices.ContainsFunc(command.Parent().Commands(), func(sibling *cobra.Command) bool {
+		_, isAnnotated := sibling.Annotations[requestFlagsAnnotation]
+		return isAnnotated && sibling.Flag(name) != nil
 	})
 }

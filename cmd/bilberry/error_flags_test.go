@@ -14,6 +14,7 @@ func TestErrorsOfUndoCommandsNameFlags(t *testing.T) {
 		{"revert", "the rows of table \"a \\\" dry_run\"; set table", "the rows of table \"a \\\" dry_run\"; pass --table"},
 		{"revert", "t.dry_run: key_reused", "t.dry_run: key_reused"},
 		{"restore-table", "set replace to drop it, or new_name to keep it", "pass --replace to drop it, or --new-name to keep it"},
+		{"revert", "use restore-table with new_name", "use restore-table with --new-name"},
 		{"status", "set json", "set json"},
 	} {
 		command, _, err := newRootCommand().Find([]string{"tenant", test.command})

@@ -103,6 +103,7 @@ func newNodeAcceptLossCommand() *cobra.Command {
 Acknowledged writes that reached neither the store nor the remaining copy are lost
 for good. Each tenant continues from its last surviving state in a new generation, at a
 txid that is 10^12 higher. Its status lists the txids and times in between as lost.
+The tenants are served once their new owner has a log replica, so replace the lost nodes too.
 
 It also rebuilds a stream index that has lost both copies, and reassigns the node's
 tenants whose latest point is damaged in the store. Their intact points can then be forked.

@@ -30,7 +30,7 @@ func newTenantMarkCommand() *cobra.Command {
 		Short: "Name a point, and keep it restorable beyond retention",
 		Long: `Name a point, and keep it restorable beyond retention.
 
-Every command that takes --txid then also takes --mark. A mark never moves:
+Every command that takes --timestamp then also takes --mark. A mark never moves:
 repeating it for the same transaction only postpones its expiry.`,
 		Example: `  bilberry tenant mark shop pre-v42 --expires-in 365d
   bilberry tenant mark shop end-of-march --timestamp "2026-03-31 23:59:59 UTC"`,

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/timestamp"
 	"bilberry.dev/bilberry/internal/server/client"
 )
 
@@ -27,11 +28,16 @@ func newTokenCreateCommand() *cobra.Command {
 	command.Flags().String(namePrefixFlag, "", "with --access agent, the `PREFIX` of the names of its tenants")
 	setFlagCompletions(command, "access", string(adminapi.AccessReadOnly), string(adminapi.AccessReadWrite),
 		string(adminapi.AccessOwner), string(adminapi.AccessAgent))
-	lifetime := command.Flags().Duration("expires-in", 0, "lifetime, such as 90m or 720h (default: no expiry)")
+	lifetime := command.Flags().String("expires-in", "", "`DURATION` such as 90m or 30d (default: no expiry)")
+	setFlagCompletions(command, "expires-in")
 	return bindClusterAction(command, func(ctx context.Context, cluster *client.Client, arguments []string) (commandOutput, error) {
 		request := adminapi.TokenRequest{Access: adminapi.Access(strings.ReplaceAll(*access, "-", "_"))}
 		if command.Flags().Changed("expires-in") {
-			request.ExpiresIn = lifetime.String()
+			duration, err := timestamp.ParseDuration(*lifetime)
+			if err != nil {
+				return commandOutput{}, newUsageError("--expires-in is %q, %w", *lifetime, err)
+			}
+			request.ExpiresIn = duration.String()
 		}
 		token, err := createToken(ctx, command, cluster, arguments, request)
 		if err == nil && !isJSONOutput(command) {

@@ -189,6 +189,8 @@ func TestSQLScripts(t *testing.T) {
 func TestTokens(t *testing.T) {
 	s, _ := startShop(t)
 	token := s.run("token", "create", "shop", "--expires-in", "1h")
+	s.run("token", "create", "shop", "--expires-in", "30d")
+	s.requireFailure(2, "--expires-in is", "token", "create", "shop", "--expires-in", "")
 	reader := s.withEnvironment("BILBERRY_TOKEN=" + token)
 	reader.run("sql", "shop", selectOrders)
 	reader.requireFailure(1, "read", "sql", "shop", "DELETE FROM orders")
