@@ -221,6 +221,9 @@ func (e *execution) runCounted() error {
 	case statement.isCountedByChanges() && tally.isStatementEmpty() && c.sqlite.Changes() > 0:
 		tally.addChange(commitlog.Table{Name: *statement.deletedTable, RowCounts: commitlog.RowCounts{Deleted: uint64(c.sqlite.Changes())}})
 		tally.addKeys(*statement.deletedTable, keyVacated, math.MinInt64, math.MaxInt64)
+	case statement.schemaTable != nil && statement.dropped != droppedRows{} && e.session.maintenance == nil:
+		// A client may load the table again. A table restore returns former rows, and so rewrites none.
+		tally.addKeys(*statement.schemaTable, keyVacated, math.MinInt64, math.MaxInt64)
 	}
 	if err == nil {
 		c.countSchemaChange()

@@ -141,6 +141,11 @@ func (t *rowTally) takeChanges(isSchemaChanged bool, pending *PendingRewrites) s
 	t.mergeEntries(0)
 	slices.SortFunc(t.entries, func(a, b commitlog.Table) int { return strings.Compare(a.Name, b.Name) })
 	defer t.reset()
+	for _, entry := range t.entries {
+		if entry.IsSchemaChanged {
+			t.log.markRedefined(entry.Name)
+		}
+	}
 	changes := commitlog.Changes{IsSchemaChanged: isSchemaChanged, HasRowCounts: !t.isIncomplete, Tables: t.entries}
 	changes.Rewrites, changes.ListsRewrites = pending.listWith(t.log.listRewrites())
 	return changes.Encode()

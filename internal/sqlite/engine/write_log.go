@@ -44,6 +44,8 @@ type writtenTable struct {
 	// lastIndexes has the position in writeLog.writes of the latest write of each kind.
 	lastIndexes                 [writeKindCount]int
 	hasVacatedKey, isIncomplete bool
+	// isRedefined makes each keyChanged a keyRewritten.
+	isRedefined bool
 }
 
 // findTable returns -1 for a table without a write.
@@ -97,6 +99,14 @@ func (l *writeLog) addWrite(tableIndex int, kind writeKind, first, last int64) {
 // rollBackTo discards the writes from index start on.
 func (l *writeLog) rollBackTo(start int) { l.writes, l.statementStart = l.writes[:start], start }
 
+// markRedefined lists every update of a table whose definition has changed. The values that an update has changed
+// may be only those of a column that the same transaction adds or drops, which a revert does not compare.
+func (l *writeLog) markRedefined(name string) {
+	if index := l.findTable(name); index >= 0 {
+		l.tables[index].isRedefined = true
+	}
+}
+
 // listRewrites reorders l, which must be reset next.
 func (l *writeLog) listRewrites() (tables []commitlog.Rewrites) {
 	slices.SortFunc(l.writes, func(a, b keyWrite) int {
@@ -106,6 +116,9 @@ func (l *writeLog) listRewrites() (tables []commitlog.Rewrites) {
 	for index, table := range l.tables {
 		count := 0
 		for count < len(rest) && int(rest[count].tableIndex) == index {
+			if table.isRedefined && rest[count].kind == keyChanged {
+				rest[count].kind = keyRewritten
+			}
 			count++
 		}
 		if ranges := findRewrittenKeys(rest[:count]); len(ranges) > 0 || table.isIncomplete {

@@ -80,6 +80,33 @@ func TestRevertKeepsALaterWriteOfTheSameValues(t *testing.T) {
 	})
 }
 
+func TestRevertKeepsAWriteThatASchemaChangeHides(t *testing.T) {
+	const creation, write = "(id INTEGER PRIMARY KEY, plan TEXT, seen INT, added DEFAULT 0);", downgrade + ", added = 1 WHERE id = 2;"
+	runRevertCases(t, map[string]revertCase{
+		"column added by a rebuild": newRewriteCase("CREATE TABLE n" + creation + "INSERT INTO n SELECT *, 0 FROM c; DROP TABLE c; ALTER TABLE n RENAME TO c;" + write),
+		"column added and dropped":  newRewriteCase("ALTER TABLE c ADD added; ALTER TABLE c ADD other; ALTER TABLE c DROP other;" + write + "ALTER TABLE c DROP added"),
+		"column added to too many rows": {
+			setup: sparseRows, mistake: "UPDATE t SET a = 1 WHERE id = 34000", later: []string{"ALTER TABLE t ADD added; UPDATE t SET a = id = 34000, added = 1"},
+			query: "SELECT id FROM t WHERE a", expected: "34000", conflicts: []string{`t {"id":34000} unverified`},
+		},
+		"table dropped and reloaded": {
+			setup: customers, mistake: downgrade + " WHERE id = 2", later: []string{"DROP TABLE c;" + strings.Replace(customers, "team", "free", 1)},
+			query: "SELECT plan FROM c", expected: "'pro'; 'free'; 'pro'", conflicts: []string{`c {"id":2} rewritten`},
+		},
+	})
+}
+
+func TestTableRestoreRewritesNoRow(t *testing.T) {
+	t.Parallel()
+	d := openTenant(t, enginetest.Options{}, customers)
+	mistake := d.commit(downgrade)
+	d.commit("INSERT INTO c VALUES (4, 'new', 0)")
+	_, err := d.restoreTable(mistake, adminapi.RestoreTableRequest{Table: "c", Replace: true})
+	require.NoError(t, err)
+	d.revert(mistake, failOnConflict)
+	require.Equal(t, "'pro'; 'team'; 'pro'", d.query("SELECT plan FROM c"))
+}
+
 func TestCommitWithoutCountsLeavesExistingRowsUnverified(t *testing.T) {
 	t.Parallel()
 	var isUpgraded atomic.Bool

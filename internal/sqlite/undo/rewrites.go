@@ -91,10 +91,11 @@ func (t *stage) countChange(operation rowdiff.Operation) {
 	}
 }
 
-// checkIncompleteRewrites follows the comparison of a commit. If each of its operations has changed a row, it has hidden none.
+// checkIncompleteRewrites follows the comparison of a commit. If each of its operations has changed a row, it has hidden none,
+// unless the changed column may be one that the commit has added.
 func (h *historyScan) checkIncompleteRewrites(t *stage, commit loggedCommit) {
 	counts := findCounts(commit.changes, t.name)
-	if findRewrites(commit.changes.Rewrites, t.name).IsIncomplete && counts.RowCounts != t.laterCounts {
+	if findRewrites(commit.changes.Rewrites, t.name).IsIncomplete && (counts.RowCounts != t.laterCounts || counts.IsSchemaChanged) {
 		h.markUnverified(t, commit.position.Txid)
 	}
 	t.laterCounts = commitlog.RowCounts{}
