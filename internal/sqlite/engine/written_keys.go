@@ -57,7 +57,6 @@ const (
 
 // The values of those fields.
 const (
-	utf8Encoding  = 1    // SQLITE_UTF8
 	validCursor   = 0    // CURSOR_VALID
 	virtualFlag   = 0x20 // TF_HasVirtual and COLFLAG_VIRTUAL
 	nullFlag      = 0x01 // MEM_Null
@@ -242,16 +241,26 @@ func (c *connection) hashKeys(row hookedRow, action sqlite3.AuthorizerActionCode
 		values = c.copyFormerKey(row, keyCount)
 		row.heap = c.getHeap()
 	}
-	if len(values) < keyCount || row.heap[c.rows.handle+textEncodingField] != utf8Encoding {
+	if len(values) < keyCount {
 		return 0, 0, false
 	}
-	key := values[:keyCount]
-	formerKey, isKnown = commitlog.HashKey(key), true
+	key, encoding := values[:keyCount], btree.Encoding(row.heap[c.rows.handle+textEncodingField])
+	formerKey, isKnown = hashStoredKey(key, encoding), true
 	if action != sqlite3.AUTH_UPDATE {
 		return formerKey, formerKey, true
 	}
 	for position := 0; position < keyCount && isKnown; position++ {
 		key[position], isKnown = row.readUpdatedValue(uint32(position))
 	}
-	return formerKey, commitlog.HashKey(key), isKnown
+	return formerKey, hashStoredKey(key, encoding), isKnown
+}
+
+// hashStoredKey is commitlog.HashKey for texts in encoding. It overwrites key.
+func hashStoredKey(key []btree.Value, encoding btree.Encoding) int64 {
+	for index := range key {
+		if value := &key[index]; value.Kind == btree.Text {
+			value.Content = encoding.ConvertToUTF8(value.Content)
+		}
+	}
+	return commitlog.HashKey(key)
 }

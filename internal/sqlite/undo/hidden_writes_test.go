@@ -1,13 +1,16 @@
 package undo_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 
+	"github.com/ncruces/go-sqlite3"
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
@@ -105,6 +108,22 @@ func TestTableRestoreRewritesNoRow(t *testing.T) {
 	require.NoError(t, err)
 	d.revert(mistake, failOnConflict)
 	require.Equal(t, "'pro'; 'team'; 'pro'", d.query("SELECT plan FROM c"))
+}
+
+func TestRewrittenKeysOfAUTF16DatabaseAreExact(t *testing.T) {
+	t.Parallel()
+	for _, encoding := range []string{"UTF-16le", "UTF-16be"} {
+		path := filepath.Join(t.TempDir(), "utf16.db")
+		file, err := sqlite3.Open(path)
+		require.NoError(t, err)
+		require.NoError(t, errors.Join(file.Exec("PRAGMA encoding = '"+encoding+`';
+			CREATE TABLE t(k TEXT PRIMARY KEY, v) WITHOUT ROWID; INSERT INTO t VALUES ('a', 1), ('é', 2), ('😀', 3)`), file.Close()))
+		d := openTenant(t, enginetest.Options{ImportPath: path})
+		mistake := d.commit("UPDATE t SET v = 0")
+		d.run("UPDATE t SET v = 0 WHERE k = 'é'", "REPLACE INTO t VALUES ('😀', 0)")
+		require.ElementsMatch(t, []string{`t {"k":"é"} rewritten`, `t {"k":"😀"} rewritten`}, describeConflicts(d.revert(mistake, skipConflicts)))
+		require.Equal(t, "'a'", d.query("SELECT k FROM t WHERE v"))
+	}
 }
 
 func TestCommitWithoutCountsLeavesExistingRowsUnverified(t *testing.T) {
