@@ -144,13 +144,17 @@ func (f *fixture) runAfterConfirmedPut(key string, action func()) (hasRun *atomi
 }
 
 // healBeforeSourceWritesWitness makes another client of the store write the witness of the next change of the manifest first.
-func (f *fixture) healBeforeSourceWritesWitness() {
+// A hedged PUT lets the source continue meanwhile, so a later fault must wait for that client.
+func (f *fixture) healBeforeSourceWritesWitness() (waitForHeal func()) {
 	store, err := f.OpenStore(f.ctx)
 	require.NoError(f.t, err)
+	healed := make(chan struct{})
 	f.runAfterPut(catalog.ManifestKey(f.id)+".1", func(*cluster.Machine) {
+		defer close(healed)
 		_, err := catalog.ReadVerified(f.ctx, store, f.id)
 		assert.NoError(f.t, err)
 	})
+	return func() { <-healed }
 }
 
 func TestTargetServesACommittedMoveWithoutTheStore(t *testing.T) {
@@ -158,11 +162,13 @@ func TestTargetServesACommittedMoveWithoutTheStore(t *testing.T) {
 		t.Run(scope, func(t *testing.T) {
 			runScenario(t, func(f *fixture) {
 				f.createCompactedTenant()
+				waitForHeal := func() {}
 				if scope == "every node after a concurrent heal" {
-					f.healBeforeSourceWritesWitness()
+					waitForHeal = f.healBeforeSourceWritesWitness()
 				}
 				target, endFault := f.Machines[1], f.endOutage
 				wait := f.moveWithTrigger(target, f.runAfterConfirmedPut(catalog.WitnessKey(f.id), func() {
+					waitForHeal()
 					if scope == "target" {
 						endFault = target.BlockStore()
 					} else {
