@@ -27,7 +27,7 @@ type activePeriod struct {
 
 // runDense measures nodes with many tenants, of which a changing twentieth is active.
 func (t *trial) runDense(ctx context.Context) error {
-	t.service.SpreadsTenants, t.service.PollInterval = true, t.PollInterval
+	t.service.SpreadsTenants = true
 	periods, idleNames := t.planDenseLoad()
 	slog.Info("creating idle tenants", "count", len(idleNames))
 	startTime := time.Now()

@@ -24,7 +24,7 @@ const (
 )
 
 func (t *trial) runFleet(ctx context.Context) error {
-	t.service.SpreadsTenants, t.service.PollInterval = true, t.PollInterval
+	t.service.SpreadsTenants = true
 	fleet := t.getPopulation().BuildFleet()
 	var assigned []workload.Tenant
 	var totalBytes int64

@@ -85,7 +85,7 @@ func (t *trial) runSilentLoss(ctx context.Context, isLost func(nodeIndex int) bo
 		return err
 	}
 	loss.addRecoveryTimes(histories)
-	return runConcurrently(ctx, idleNames, setupConcurrency, loss.checkIdleTenant)
+	return runConcurrently(ctx, idleNames, t.scaleConcurrency(setupConcurrency), loss.checkIdleTenant)
 }
 
 func (t *trial) createIdleTenant(ctx context.Context, name string) error {

@@ -25,7 +25,13 @@ import (
 	"bilberry.dev/bilberry/internal/tools/workload"
 )
 
-const setupConcurrency = 16
+const (
+	setupConcurrency = 16
+	// nodesPerConcurrencyLimit is the largest cluster for which setupConcurrency and restoreConcurrency apply unscaled.
+	nodesPerConcurrencyLimit = 40
+	// pollSpacing bounds the position polls of all nodes of a cluster that this process has started.
+	pollSpacing = 500 * time.Microsecond
+)
 
 // system is what Bilberry and Litestream have in common.
 type system interface {
@@ -127,6 +133,7 @@ func (t *trial) startSystem(ctx context.Context) (err error) {
 	}
 	if t.system = t.service; err == nil {
 		t.service.Transport, t.service.Entry = t.Transport, t.Entry
+		t.service.PollInterval = max(t.PollInterval, time.Duration(t.NodeCount)*pollSpacing)
 	}
 	if err == nil && t.usesFiles {
 		t.useAgent()
@@ -137,11 +144,14 @@ func (t *trial) startSystem(ctx context.Context) (err error) {
 // createTenants builds the initial databases and imports them into the system.
 func (t *trial) createTenants(ctx context.Context, tenants []workload.Tenant) error {
 	slog.Info("creating tenants", "count", len(tenants))
-	if err := runConcurrently(ctx, tenants, setupConcurrency, t.createTenant); err != nil {
+	if err := runConcurrently(ctx, tenants, t.scaleConcurrency(setupConcurrency), t.createTenant); err != nil {
 		return err
 	}
 	return t.system.StartBackup(ctx)
 }
+
+// scaleConcurrency raises limit for a large cluster that this process has started. Imports and restores mostly wait for the store.
+func (t *trial) scaleConcurrency(limit int) int { return max(limit, t.NodeCount*limit/nodesPerConcurrencyLimit) }
 
 func (t *trial) createTenant(ctx context.Context, tenant workload.Tenant) error {
 	path := filepath.Join(t.Directory, tenant.Name+".db")

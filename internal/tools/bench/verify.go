@@ -161,7 +161,7 @@ func (v *verifier) verifyBackup(ctx context.Context, histories []measure.History
 	for _, check := range v.checks {
 		locks[check.tenant] = new(sync.Mutex)
 	}
-	return runConcurrently(ctx, v.checks, restoreConcurrency, func(ctx context.Context, check restoreCheck) error {
+	return runConcurrently(ctx, v.checks, v.scaleConcurrency(restoreConcurrency), func(ctx context.Context, check restoreCheck) error {
 		locks[check.tenant].Lock()
 		defer locks[check.tenant].Unlock()
 		_, err := v.runCheck(ctx, check)
