@@ -67,6 +67,7 @@ func (u *FormatUpgrade) Check(ctx context.Context) error {
 	if gate.OpenFor(u.Membership.Self().Version); gate.Allows(formatgate.CurrentFormat) {
 		return nil
 	}
+	u.waitForFounder(ctx)
 	if !u.isFloorEnforced.Load() && !u.isFormatKnownInUse() {
 		if err := u.enforceFormatFloor(ctx); err != nil {
 			return err
