@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -120,6 +121,10 @@ func (l *silentLoss) failNodes(ctx context.Context, run *load.Run) error {
 	cpuBefore := l.readSurvivorCPUSeconds()
 	traffic, err := l.measureTraffic(ctx, func() (err error) {
 		l.lossTime = run.GetElapsed()
+		// Pause waits until its process has stopped, which on a busy machine would spread the loss over many seconds.
+		for _, node := range l.lostNodes {
+			err = errors.Join(err, node.Signal(syscall.SIGSTOP))
+		}
 		for _, node := range l.lostNodes {
 			err = errors.Join(err, node.Pause())
 		}
