@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
@@ -52,6 +53,8 @@ type Peers interface {
 	cluster.Caller
 	Self() cluster.Record
 	GetMember(node string) cluster.Member
+	GetContactRecord(ctx context.Context, node string) (cluster.Record, error)
+	StartSharedProbe(node string) <-chan singleflight.Result
 }
 
 // Placer is what a Reassigner needs of placement.Policy.
@@ -68,12 +71,18 @@ type Reassigner struct {
 	placer   Placer
 	claimers claimerTable
 	queues   sync.Map // chain.StreamID to *claimQueue
+	closed   chan struct{}
 }
 
 // NewReassigner returns a Reassigner that knows no claimer.
 func NewReassigner(store objectstore.Store, members Peers, placer Placer) *Reassigner {
-	return &Reassigner{store: store, members: members, placer: placer, claimers: claimerTable{byNode: map[string]*failedNode{}}}
+	return &Reassigner{
+		store: store, members: members, placer: placer, claimers: claimerTable{byNode: map[string]*failedNode{}}, closed: make(chan struct{}),
+	}
 }
+
+// Close answers the polls that this node holds, so that they do not delay a shutdown.
+func (r *Reassigner) Close() { close(r.closed) }
 
 // HandlePeers answers the Reassigners of other nodes.
 func (r *Reassigner) HandlePeers(server *peer.Server) {

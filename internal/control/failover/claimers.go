@@ -42,6 +42,8 @@ const (
 	maxClaimerPollInterval = 2 * time.Second
 	// claimerPollTimeout is long, because a cancelled call closes its connection and the next one dials.
 	claimerPollTimeout = 3 * time.Second
+	// maxPollHoldTime is how long a replica that has not begun a failover keeps a poll. Polls would compete with its seal.
+	maxPollHoldTime = 1500 * time.Millisecond
 	// outdatedReplicaTimeout is how long a node may be silent before its last known replicas should be failing it over.
 	outdatedReplicaTimeout = 5 * time.Second
 )
@@ -62,7 +64,9 @@ type pollKey struct{ node, replica string }
 type failedNode struct {
 	claimers claimers
 	expiry   *time.Timer
-	polledAt time.Time
+	// queueAdded is notified when this node begins to claim the tenants of a stream of the node.
+	queueAdded contextutil.Broadcast
+	polledAt   time.Time
 	// hasPollResult is set once a poll has ended. workingReplica is the one whose last answer showed claims.
 	hasPollResult  bool
 	workingReplica string
@@ -110,10 +114,30 @@ func (t *claimerTable) listClaimers(_ context.Context, node string) (result clai
 // addQueue lets waiting requests promote the tenants of queue, until the result is called.
 func (r *Reassigner) addQueue(id chain.StreamID, queue *claimQueue) (remove func()) {
 	r.queues.Store(id, queue)
+	r.claimers.updateNode(id.Node, func(failed *failedNode) { failed.queueAdded.NotifyAll() })
 	return func() { r.queues.Delete(id) }
 }
 
-func (r *Reassigner) answerWaitingNode(_ context.Context, request awaitRequest) (response awaitResponse, _ error) {
+func (r *Reassigner) answerWaitingNode(ctx context.Context, request awaitRequest) (awaitResponse, error) {
+	var queueAdded <-chan struct{}
+	var hasClaimers bool
+	r.claimers.updateNode(request.Node, func(failed *failedNode) {
+		queueAdded, hasClaimers = failed.queueAdded.GetChannel(), len(failed.claimers) > 0
+	})
+	response := r.promoteAndListClaimers(request)
+	if hasClaimers || response.RemainingCount > 0 || len(request.Tenants) == 0 {
+		return response, nil
+	}
+	select {
+	case <-queueAdded:
+	case <-time.After(maxPollHoldTime):
+	case <-r.closed:
+	case <-ctx.Done():
+	}
+	return r.promoteAndListClaimers(request), nil
+}
+
+func (r *Reassigner) promoteAndListClaimers(request awaitRequest) (response awaitResponse) {
 	for id, queue := range r.queues.Range {
 		if id.(chain.StreamID).Node == request.Node {
 			response.RemainingCount += queue.(*claimQueue).promoteTenants(request.Tenants)
@@ -127,7 +151,7 @@ func (r *Reassigner) answerWaitingNode(_ context.Context, request awaitRequest) 
 			}
 		}
 	})
-	return response, nil
+	return response
 }
 
 // FindClaimer returns the node that is known to have claimed tenant from node. It does not block.
@@ -190,8 +214,11 @@ func (r *Reassigner) pollReplica(replica string, request awaitRequest) {
 	var response awaitResponse
 	if record := r.members.GetMember(replica).Record; record.MaxFormat == formatgate.MinPeerFormat {
 		response.Claimers, _ = cluster.Call(ctx, r.members, replica, listClaimersMethod, request.Node)
-	} else {
-		response, _ = cluster.Call(ctx, r.members, replica, awaitClaimsMethod, request)
+	} else if record, err := r.members.GetContactRecord(ctx, replica); err == nil {
+		// cluster.Call would probe a replica that holds the poll.
+		if response, err = awaitClaimsMethod.Call(ctx, r.members.GetClient(), record.Address, request); err != nil {
+			r.members.StartSharedProbe(replica) // It shows the replica's release, and has its address read again.
+		}
 	}
 	r.claimers.updateNode(request.Node, func(failed *failedNode) {
 		maps.Copy(failed.claimers, response.Claimers)

@@ -289,6 +289,7 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 	}
 	defer server.Close()
 	server.RegisterOnShutdown(n.router.Close)
+	server.RegisterOnShutdown(n.reassigner.Close)
 	inbound.Attach(server, n.resources.Connections)
 
 	serving, stopServing := context.WithCancelCause(context.WithoutCancel(ctx))
