@@ -55,6 +55,7 @@ type Membership struct {
 	registerMutex contextutil.Mutex
 	isRegistered  bool // guarded by registerMutex
 	watchProbes   singleflight.Group
+	recordRereads ReadLimiter
 	// hasEndedRemoval is set from a registration that replaces a removed record until the next Join.
 	hasEndedRemoval atomic.Bool
 	// statusFunc is the argument of HandleProbes.
@@ -220,11 +221,17 @@ func (m *Membership) GetRecord(ctx context.Context, node string) (Record, error)
 		return m.reloadRecord(ctx, node)
 	}
 	mayBeOutdated := known.ProbeErr != nil || known.Record.Removed
-	if mayBeOutdated && node != m.nodeID && time.Since(known.ReadAt) > recordLifetime {
+	if mayBeOutdated && node != m.nodeID && time.Since(known.ReadAt) > recordLifetime && m.allowRecordReread(known.Record) {
 		m.CacheRecord(known.Record)
 		go func() { _, _ = m.reloadRecord(context.WithoutCancel(ctx), node) }()
 	}
 	return known.Record, nil
+}
+
+// allowRecordReread exempts from the limit a node for which gossip has another address.
+func (m *Membership) allowRecordReread(record Record) bool {
+	address, found := m.Directory.FindAddress(record.Node)
+	return found && address.URL != record.URL || m.recordRereads.Allow(len(m.ListKnownNodes()))
 }
 
 func (m *Membership) reloadRecord(ctx context.Context, node string) (Record, error) {

@@ -52,6 +52,7 @@ func (r ClaimRequest) AcceptsLossOf(owner manifest.Ownership) bool {
 type Peers interface {
 	cluster.Caller
 	Self() cluster.Record
+	ListKnownNodes() []string
 	GetMember(node string) cluster.Member
 	GetContactRecord(ctx context.Context, node string) (cluster.Record, error)
 	StartSharedProbe(node string) <-chan singleflight.Result
@@ -72,6 +73,8 @@ type Reassigner struct {
 	claimers claimerTable
 	queues   sync.Map // chain.StreamID to *claimQueue
 	closed   chan struct{}
+	// indexReads bounds the calls of readReplicas.
+	indexReads cluster.ReadLimiter
 }
 
 // NewReassigner returns a Reassigner that knows no claimer.

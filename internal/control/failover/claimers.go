@@ -186,7 +186,8 @@ func (r *Reassigner) listReplicasLocked(node string, failed *failedNode) []strin
 	if len(known.LastReady.Replicas) == 0 {
 		timeout, hasAskedReplicas = cluster.ProbeTimeout, true
 	}
-	if hasAskedReplicas && !failed.hasCurrentReplicas && !known.UnansweredSince.IsZero() && time.Since(known.UnansweredSince) >= timeout {
+	isOverdue := !known.UnansweredSince.IsZero() && time.Since(known.UnansweredSince) >= timeout
+	if hasAskedReplicas && !failed.hasCurrentReplicas && isOverdue && r.indexReads.Allow(len(r.members.ListKnownNodes())) {
 		failed.hasCurrentReplicas = true
 		go r.readReplicas(node)
 	}
