@@ -44,9 +44,9 @@ Change 2 is the clear gain. The gains of 3 and 4 are within the differences betw
 
 | Option | Why not |
 |-|-|
-| A poll that the replica holds until a claim ends | While claims end, it returns as often as a poll, so it needs the same bound. |
+| A poll that the replica holds until a claim ends | While claims end, it returns as often as a poll, so it needs the same bound. It also delays the promotion of other tenants. [Change 6](#400-processes-on-one-machine) holds it only before the first claim. |
 | Every claimer in each answer | It saves one directory call for each tenant and entry node, the cost of any route miss. |
-| A forwarded response instead of the probe of each second | Probes are about 5% of the CPU time. Routes also take the replicas and the time at which a node was last ready from them. |
+| A forwarded response instead of the probe of each second | Probes are about 5% of the CPU time. Routes also take the replicas and the time at which a node was last ready from them. By calculation it saves a tenth of the exchanges on 400 nodes, because most pairs have under one request a second. Requests would then go to a silent node for 2 s instead of 1 to 2 s, so a third more would have an unknown outcome. |
 
 ## What stands in the way
 
@@ -61,3 +61,34 @@ CPU time. Before the loss, the machines of the 144 nodes were 54% busy, and up t
 | Store reads for each lost tenant | 220, 270, 141 | 91, 77, 61 |
 | All owned, s | not within the run, 26.6, 14.3 | 15.1, 10.6, 7.9 |
 | Acknowledged, % | 66.7, 85.3, 93.9 | 94.0, 95.9, 96.7 |
+
+## 400 processes on one machine
+
+An idle 32-core virtual machine ran 400 nodes with `GOMAXPROCS=4` at `nice 5`, one emulator with `--partition-depth 2`, and the generator. For the rows of the zone, a temporary counter recorded each peer call and each read of a two-copy record.
+
+| | Problem, and how it showed | Change | Count, held by a test |
+|-|-|-|-|
+| 5 | With one prefix, none of three clusters was ready after 150 s, at 28 cores. To open the format gate, each new node read every record twice and probed every node, and none finished before the others. | Above 32 nodes, a new node waits up to 20 s for the one with the lowest id to do that. | 60 nodes: 713 store requests, against 14,640 |
+| 6 | Polls for claimers were two thirds of all calls, and with 75 nodes the seals took 7 s beside them. No poll can succeed before the failover begins. | A replica holds a poll for up to 1.5 s until it begins, and is not probed meanwhile. | 4 calls in 5 s, against 50 |
+| 7 | Every survivor read the record and the index of every lost node every 10 s: by calculation 14,000 reads a second once all nodes know each other. | All nodes together start 200 of each a second. An address that gossip has changed is read at once. | A survivor in 30 s: under 50 reads of each, against 534 and 798 |
+
+With change 5 and unthrottled prefixes the nodes were ready after 17 to 29 s in 18 starts, against 33 and 62 s. One prefix was not tried again.
+
+`bench zone-loss --nodes 400 --tenants 1600 --active-percent 100 --rate-scale 0.125 --size-scale 0.05 --duration 36s` freezes 134 nodes at 1,000 txn/s. Each pair of rows ran alternately, on a machine of its own. All 19,399 restores were exact.
+
+| Build | Lost tenants writable, median, s | Acknowledged, % | Polls a second, 4 to 14 s after the loss | Reads for each lost tenant | Taken by the host, % |
+|-|-|-|-|-|-|
+| With 5 | 43, 38, 40 | 64, 70, 70 | 8,900–10,700 | 360–409 | 0.4–1.6 |
+| With 6 | 24, 25, 23 | 83, 83, 85 | 4,600–5,000 | 342–360 | 0.3–0.6 |
+| With 6 | never, 31, 39 | 66, 79, 71 | 2,400–4,200 | 322–354 | 8.2, 0.1, 1.1 |
+| With 7 | 35, 25, 17 | 73, 82, 88 | 2,100–3,000 | 257–299 | 4.1, 2.5, 0.1 |
+
+Change 6 is a clear gain. Change 7 lowers the reads, and its times overlap. "Never" is not before the load ended; those tenants were served afterwards. **The target of 15 s is missed.** The machine was 73% busy before the loss and 90% after it: 400 idle nodes take about 9 cores, and nearly every request is the first between two nodes, so it needs a directory call, a connection, a handshake and a probe.
+
+The benchmark itself first froze the nodes one after another, waiting for each, which on the saturated machine spread the loss over 20 s and showed 94% acknowledged.
+
+| With 5 to 7, three runs, all restores exact | Result | `e1eab94`, alternately |
+|-|-|-|
+| `fleet --nodes 400 --tenants 2000 --entry random --rate-scale 0.03 --size-scale 0.005 --max-size 2MB --fork-rate 20 --create-rate 2` | All of 1,500 txn/s acknowledged, lag 0.66–0.69 s, forks in 0.34–0.41 s without an error | |
+| `churn --nodes 400`: creations a second | 179, 184, and 107 while the host took 13%. No error. | |
+| `fork-burst --nodes 30`, with one prefix: duration; errors; others' commit p99 | 4.6–5.2 s; 0; 276–371 ms | 30–44 s; 29–526; 1.3–1.5 s |

@@ -8,6 +8,8 @@
 2. In each phase, how far is the time from the hardware's limit, and what do the machines do meanwhile?
 3. What breaks first with more load, more forks, more tenants, a store that has not split its prefixes, and a lost zone?
 
+Since that run, [the work after the loss of a zone is bounded](lost-zone-at-peak.md), and 400 processes recover at 1,000 txn/s. A second run is to answer whether 400 nodes recover at 500,000 txn/s, where every survivor waits for every lost node, and what 100,000 tenants and 100 forks a second cost them.
+
 ## Answers
 
 **The fleet does not hold its targets with random entry nodes, and the loss of a zone at peak load took the whole cluster down.** It acknowledged 92% of 503,000 txn/s in the first period and 98.5% in the second, where 99.9% is required. All 8,560 sampled restores of those two periods were exact. The period with the lost zone is **void**: its verification was stopped by the time limit after 122 exact restores, with no mismatch.
