@@ -151,7 +151,9 @@ func (t *trial) createTenants(ctx context.Context, tenants []workload.Tenant) er
 }
 
 // scaleConcurrency raises limit for a large cluster that this process has started. Imports and restores mostly wait for the store.
-func (t *trial) scaleConcurrency(limit int) int { return max(limit, t.NodeCount*limit/nodesPerConcurrencyLimit) }
+func (t *trial) scaleConcurrency(limit int) int {
+	return max(limit, t.NodeCount*limit/nodesPerConcurrencyLimit)
+}
 
 func (t *trial) createTenant(ctx context.Context, tenant workload.Tenant) error {
 	path := filepath.Join(t.Directory, tenant.Name+".db")
