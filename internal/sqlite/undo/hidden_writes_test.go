@@ -233,6 +233,10 @@ func TestRevertFollowsRowsThroughARebuild(t *testing.T) {
 			setup: setup, mistake: mistake, later: []string{buildRebuild("WHERE name != 'cy'")},
 			query: query, expected: "'bde'", conflicts: []string{`u {"name":"cy"} changed`},
 		},
+		"update between two rebuilds": {
+			setup: setup, mistake: "UPDATE u SET email = upper(email) WHERE name = 'cy'", query: query, expected: "'Cde'", conflicts: []string{`u {"name":"cy"} unverified`},
+			later: []string{buildRebuild("") + "; UPDATE u SET email = 'C' WHERE name = 'cy'; DELETE FROM u WHERE name = 'bob';" + buildRebuild("")},
+		},
 		"copy updated": {
 			setup: users, mistake: "UPDATE u SET email = upper(email)", later: []string{buildRebuild("; UPDATE n SET email = 'B' WHERE name = 'bob'")},
 			query: query, expected: "'AB'", conflicts: []string{`u {"name":"ada"} unverified`, `u {"name":"bob"} unverified`},

@@ -387,7 +387,9 @@ func (h *historyScan) compareStates(next chain.PageSource, commit loggedCommit) 
 		case !diff.MayDiffer(pair):
 		case t.mayBeRebuilt(counts):
 			h.followRebuild(t, diff, pair, txid)
-			h.markRewrites(t, commit.changes.Rewrites, true, txid) // They may have the new rowids.
+			if counts.Updated > 0 { // The listed rowids may be those of any copy.
+				h.markUnverified(t, txid)
+			}
 		default:
 			h.markLaterChanges(t, diff, pair, next)
 		}
