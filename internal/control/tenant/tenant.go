@@ -134,6 +134,9 @@ func (t *Tenant) publishTail(ctx context.Context) error {
 
 // verifyBackup restores the latest state from the store, after a repair from the local copy if it needs one.
 func (t *Tenant) verifyBackup(ctx context.Context) (lifecycle.Event, error) {
+	if t.getBackup().Manifest().IsTombstone() {
+		return action.ClassifyVerification(nil, lifecycle.Protected) // A tombstone retains no point.
+	}
 	head := t.log.Head()
 	err := t.publishTail(ctx)
 	if err == nil {

@@ -49,7 +49,7 @@ func (s *Service) moveAndHold(ctx context.Context, tenant Tenant, node string, h
 	}
 	task := &handoff{Detachment: s.NewDetachment(tenant), tenant: tenant, node: node, holdTime: holdTime}
 	err := tenant.RunMove(ctx, action.Handlers{
-		lifecycle.VerifyBackup:  task.verifyBackup,
+		lifecycle.VerifyBackup:  tenant.VerifyBackup,
 		lifecycle.CopyToTarget:  task.copyToTarget,
 		lifecycle.Detach:        action.ReportOutcome(task.Detach),
 		lifecycle.AttachTarget:  action.ReportOutcome(task.attachTarget),
@@ -76,13 +76,6 @@ type handoff struct {
 	owner manifest.Ownership
 	// holdsName is the state of the tenant when that commit begins.
 	holdsName bool
-}
-
-func (h *handoff) verifyBackup(ctx context.Context) (lifecycle.Event, error) {
-	if h.tenant.GetBackup().Manifest().IsTombstone() {
-		return action.ClassifyVerification(nil, lifecycle.Protected) // A tombstone retains no point.
-	}
-	return h.tenant.VerifyBackup(ctx)
 }
 
 func (h *handoff) copyToTarget(ctx context.Context) (lifecycle.Event, error) {
