@@ -16,7 +16,7 @@ var schemaDifferences = []struct {
 	note    adminapi.ImportNote
 }{
 	{regexp.MustCompile(`(?i)\bREFERENCES\b`), newNote("foreign_keys_on",
-		"foreign keys are enforced; stock SQLite ignores them by default, and PRAGMA foreign_keys=OFF lasts for one stream")},
+		"foreign keys are enforced; stock SQLite ignores them by default, and PRAGMA foreign_keys=OFF lasts for one session")},
 	{regexp.MustCompile(`(?i)\bON\s+(DELETE|UPDATE)\s+(CASCADE|SET)\b`), newNote("foreign_key_actions",
 		"ON DELETE and ON UPDATE actions run, so DELETE, REPLACE and UPDATE on a parent table change its child rows")},
 	{regexp.MustCompile(`(?i)\b(LIKE|GLOB)\b`), newNote("like_ignores_blobs",
