@@ -17,7 +17,7 @@ The agent reads commits from the WAL, and assumes that only checkpoints write th
 
 ## The guards
 
-1. A write between an open and the next open of the WAL holds commits for up to 0.5 s, with checkpoints blocked. Another write, or a close, then starts a resync. Neither commits nor the watermark have passed the write.
+1. A write between an open and the next open of the WAL holds commits for up to 0.5 s, with checkpoints blocked. Another write then starts a resync. So does a close, unless every page is as the checkpoint left it. Neither commits nor the watermark have passed the write.
 2. A restarted agent requires the size and ctime that it stored with its cursor.
 3. A close that does not follow one of the WAL requests an audit, which may take a twentieth of the time. That covers old descriptors, and interleaved connections, whose events prove nothing.
 4. A patch reads the page's previous image anyway. One that has the wrong hash, with no checkpoint ahead of the cursor, is a change.
@@ -34,4 +34,4 @@ In three alternating runs of `bilberry bench agent --size-scale 0.03 --duration 
 
 A store to a mapping, or a write below the file system, raises no event. A write in a checkpoint's milliseconds, through a descriptor that cannot be told from a connection's, raises the same events as the checkpoint alone. Only reading every page separates such histories, hence assumption A6 of the [guarantees](../docs/use/guarantees.md#assumptions).
 
-A connection that is opened, overlaps a checkpoint, and is closed without a statement looks like `dd`, and costs a resync.
+A connection that is opened, overlaps a checkpoint, and is closed without a statement looks like `dd`, and so does `touch`. At first each cost a resync: 4 to 10 uncaptured periods in 15 s, with 5 such connections or 15 `touch` commands a second beside 240 commits a second. Comparing the file while the commits wait leaves 0 to 2 (three alternating runs of each, at load 80), and the lag is the time to read the file. The comparison gives up if the checkpoint has passed two unread commits. The second may have replaced a changed page, and the first one's txid would lack that change. Accepting that would widen A6, so the resync stays.

@@ -84,6 +84,25 @@ func TestChangeThatBypassesTheWALIsUncapturedSinceTheLastScan(t *testing.T) {
 	require.Equal(t, []chain.Txid{0, 2}, []chain.Txid{period.FromTxid, period.ToTxid})
 }
 
+func TestConnectionWithoutAStatementIsNoOverwrite(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 1)
+	d := f.createDatabase("shop", stocksqlite.Python, 4096)
+	d.commit("INSERT INTO items VALUES (1, randomblob(3000000))", "PRAGMA wal_checkpoint(TRUNCATE)")
+	agent := f.startAgent()
+	d.commit(increment)
+	d.waitForBackup()
+	d.waitForLock()
+	agent.pause()
+	unused := stocksqlite.Open(t, stocksqlite.Python, d.path, "SELECT 1")
+	d.commit(increment, "PRAGMA wal_checkpoint")
+	unused.Close()
+	d.commit(increment)
+	agent.signal(syscall.SIGCONT)
+	require.Empty(t, d.waitForBackup().Uncaptured)
+	d.checkHistory()
+}
+
 func TestInterleavedShortConnectionsAreNoOverwrite(t *testing.T) {
 	t.Parallel()
 	const writerCount, commitCount = 4, 1000

@@ -55,6 +55,7 @@ func (f *follower) runCapture(ctx context.Context) (err error) {
 	if c.reader, err = f.openReader(c.state.Cursor, watermark); err != nil {
 		return err
 	}
+	c.reader.SetPageCheck(c.isPageExpected)
 	c.polled = &polledFile{reader: c.reader, wake: f.captureWake}
 	f.updateStatus(func() { f.reader = c.reader })
 	defer func() {
@@ -110,6 +111,11 @@ func (c *capture) enterIdle(isQuiet bool) (time.Duration, error) {
 	c.reader.ReleaseBuffers()
 	c.spool.ReleaseBuffer()
 	return max(c.getAuditDelay(), 0), nil
+}
+
+func (c *capture) isPageExpected(page uint32, image []byte) bool {
+	isUnscanned := c.isScanningForResync() && !c.scan.isComplete && page >= c.scan.nextPage
+	return isUnscanned || chain.HashPage(page, image) == c.hashes.get(page)
 }
 
 func ignoreRetryable(err error) error {

@@ -73,8 +73,11 @@ func (r *Reader) forgetOwnDescriptor() error {
 
 // identifyWriter returns errUnidentifiedWriter while a descriptor that may not be SQLite's may have written the file.
 // Checkpoints are blocked meanwhile, so that detectOverwrite finds any further write.
-func (r *Reader) identifyWriter(descriptors descriptorEvents) error {
-	now := time.Now()
+func (r *Reader) identifyWriter(events fileEvents) error {
+	now, descriptors := time.Now(), events.descriptors
+	if !descriptors.hasForeignClose {
+		r.comparison = nil
+	}
 	if !descriptors.isWriterUnknown() {
 		if r.identificationDeadline.IsZero() {
 			return nil
@@ -92,10 +95,10 @@ func (r *Reader) identifyWriter(descriptors descriptorEvents) error {
 	if err != nil || now.Before(r.identificationDeadline) {
 		return errors.Join(errUnidentifiedWriter, err)
 	}
-	r.identificationDeadline = time.Time{}
 	if descriptors.hasForeignClose {
-		return r.startOverwriteResync()
+		return r.resolveForeignClose(events.modificationCount)
 	}
+	r.identificationDeadline = time.Time{}
 	// The descriptor is that of a program that only reads, or of a connection that has not run a statement yet.
 	return errors.Join(errUnidentifiedWriter, r.watcher.update(func() {
 		r.events.descriptors.forgetUnidentified()

@@ -105,7 +105,7 @@ func (r *Reader) checkWrites() error {
 	if err := r.detectOverwrite(events); err != nil {
 		return err
 	}
-	if err := r.identifyWriter(events.descriptors); err != nil {
+	if err := r.identifyWriter(events); err != nil {
 		return err
 	}
 	if r.explained == nil {

@@ -219,6 +219,52 @@ func TestOtherDescriptorsBesideACheckpointAreNoOverwrite(t *testing.T) {
 	require.False(t, r.TakeAuditRequest())
 }
 
+func TestClosedDescriptorIsJudgedByTheContent(t *testing.T) {
+	const counterPage, itemPage = 2, 7
+	for name, test := range map[string]struct {
+		changedPage int64
+		// The page is changed after writeIndex of the statements.
+		writeIndex int
+		statements []string
+	}{
+		"no write":                      {statements: []string{"PRAGMA wal_checkpoint"}},
+		"no write, with unread commits": {statements: []string{increment, "PRAGMA wal_checkpoint", increment}},
+		"a page without a frame":        {itemPage, 1, []string{"PRAGMA wal_checkpoint"}},
+		"a page of a read frame":        {counterPage, 1, []string{"PRAGMA wal_checkpoint"}},
+		"a page of an unread frame":     {counterPage, 2, []string{increment, "PRAGMA wal_checkpoint"}},
+		"a page that the second unread commit replaces": {
+			itemPage, 0, []string{increment, "UPDATE items SET value = randomblob(50000)", "PRAGMA wal_checkpoint"},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r, writer, _ := prepareOverwrite(t, 0)
+			file, err := os.OpenFile(r.path, os.O_RDWR, 0)
+			require.NoError(t, err)
+			var expected []string
+			for index := range len(test.statements) + 1 {
+				if test.changedPage != 0 && index == test.writeIndex {
+					_, err = file.WriteAt([]byte("changed"), (test.changedPage-1)*4096+100)
+					require.NoError(t, err)
+				}
+				if index < len(test.statements) {
+					if writer.Run(test.statements[index]); test.statements[index] == increment {
+						expected = append(expected, writer.HashDatabase())
+					}
+				}
+			}
+			require.NoError(t, file.Close())
+			if test.changedPage == 0 {
+				r.requireCommits(expected...)
+				return
+			}
+			hashes, cause := r.read()
+			require.Empty(t, hashes)
+			require.Contains(t, cause, "overwritten")
+		})
+	}
+}
+
 func TestCloseOfAnOldDescriptorRequestsAnAudit(t *testing.T) {
 	r, writer, _ := prepareOverwrite(t, 0)
 	file, err := os.OpenFile(r.path, os.O_WRONLY, 0)

@@ -71,6 +71,9 @@ type Reader struct {
 	stampedCount uint64
 	// identificationDeadline is zero unless the commits wait for identifyWriter.
 	identificationDeadline time.Time
+	// comparison is nil unless they wait for resolveForeignClose.
+	comparison     *fileComparison
+	isPageExpected func(page uint32, image []byte) bool
 	// hasAttached is set once the cursor that Open got has been checked.
 	hasAttached bool
 	// discontinuity is the cause of missed commits that Refresh has not yet reported.

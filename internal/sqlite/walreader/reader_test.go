@@ -1,6 +1,7 @@
 package walreader
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -43,6 +44,9 @@ func (r *replica) open(cursor Cursor) {
 	var err error
 	r.Reader, err = Open(r.watcher, r.path, cursor, time.Now(), func() {})
 	require.NoError(r.t, err)
+	r.SetPageCheck(func(page uint32, image []byte) bool {
+		return bytes.HasPrefix(r.image[min(int(page-1)*len(image), len(r.image)):], image)
+	})
 }
 
 // reopen calls whileClosed between two Readers.

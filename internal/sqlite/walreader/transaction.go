@@ -2,7 +2,6 @@ package walreader
 
 import (
 	"errors"
-	"io"
 	"maps"
 	"slices"
 	"time"
@@ -83,11 +82,9 @@ func (r *Reader) Advance(transaction *Transaction) {
 // a commit after the cursor has written may have any content. The next Refresh finds that commit.
 func (r *Reader) ReadPages(firstPage uint32, buffer []byte) error {
 	if len(buffer) > r.pageSize || r.cursor.IsCheckpointed || r.lastFrames[firstPage] == 0 {
-		size, err := r.database.ReadAt(buffer, int64(firstPage-1)*int64(r.pageSize))
-		if err != nil && !errors.Is(err, io.EOF) {
+		if err := r.readDatabasePages(firstPage, buffer); err != nil {
 			return err
 		}
-		clear(buffer[size:])
 	}
 	for offset, page := 0, firstPage; offset < len(buffer) && !r.cursor.IsCheckpointed; offset, page = offset+r.pageSize, page+1 {
 		if number := r.lastFrames[page]; number != 0 {
