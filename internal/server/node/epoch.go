@@ -32,7 +32,7 @@ const (
 	bindingSaveInterval = time.Second
 )
 
-// runningEpoch is everything that lasts for one session epoch.
+// runningEpoch is everything that lasts for one stream epoch.
 type runningEpoch struct {
 	lifetime context.Context
 	cancel   context.CancelCauseFunc
