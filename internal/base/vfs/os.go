@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
@@ -18,7 +19,7 @@ func (osFS) OpenFile(path string, flag int) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return osFile{file}, nil
+	return &osFile{File: file}, nil
 }
 
 func (osFS) Stat(path string) (fs.FileInfo, error)      { return os.Stat(path) }
@@ -45,9 +46,12 @@ func (osFS) ReadFreeBytes(path string) (int64, error) {
 	return int64(status.Bavail) * status.Frsize, nil
 }
 
-type osFile struct{ *os.File }
+type osFile struct {
+	*os.File
+	isLocked atomic.Bool
+}
 
-func (f osFile) Size() (int64, error) {
+func (f *osFile) Size() (int64, error) {
 	info, err := f.Stat()
 	if err != nil {
 		return 0, err
@@ -55,30 +59,43 @@ func (f osFile) Size() (int64, error) {
 	return info.Size(), nil
 }
 
-func (f osFile) SyncData() error { return f.runSyscall("fdatasync", unix.Fdatasync) }
+func (f *osFile) SyncData() error { return f.runSyscall("fdatasync", unix.Fdatasync) }
 
 var (
 	allocateFlags  = [...]uint32{ExtendSize: 0, KeepSize: unix.FALLOC_FL_KEEP_SIZE}
 	writebackFlags = [...]int{NoWait: 0, WaitBefore: unix.SYNC_FILE_RANGE_WAIT_BEFORE, WaitAfter: unix.SYNC_FILE_RANGE_WAIT_AFTER}
 )
 
-func (f osFile) Allocate(mode AllocateMode, offset, length int64) error {
+func (f *osFile) Allocate(mode AllocateMode, offset, length int64) error {
 	return f.runSyscall("fallocate", func(descriptor int) error {
 		return unix.Fallocate(descriptor, allocateFlags[mode], offset, length)
 	})
 }
 
-func (f osFile) Writeback(mode WritebackMode, offset, length int64) error {
+func (f *osFile) Writeback(mode WritebackMode, offset, length int64) error {
 	return f.runSyscall("sync_file_range", func(descriptor int) error {
 		return unix.SyncFileRange(descriptor, offset, length, unix.SYNC_FILE_RANGE_WRITE|writebackFlags[mode])
 	})
 }
 
-func (f osFile) TryLock() error {
-	return f.runSyscall("flock", func(descriptor int) error { return unix.Flock(descriptor, unix.LOCK_EX|unix.LOCK_NB) })
+func (f *osFile) TryLock() error {
+	err := f.runSyscall("flock", func(descriptor int) error { return unix.Flock(descriptor, unix.LOCK_EX|unix.LOCK_NB) })
+	if err == nil {
+		f.isLocked.Store(true)
+	}
+	return err
 }
 
-func (f osFile) runSyscall(name string, call func(descriptor int) error) error {
+// Close unlocks explicitly, because a child process shares the lock between its fork and its exec.
+func (f *osFile) Close() error {
+	if !f.isLocked.Swap(false) {
+		return f.File.Close()
+	}
+	err := f.runSyscall("flock", func(descriptor int) error { return unix.Flock(descriptor, unix.LOCK_UN) })
+	return errors.Join(err, f.File.Close())
+}
+
+func (f *osFile) runSyscall(name string, call func(descriptor int) error) error {
 	err := call(int(f.Fd()))
 	for errors.Is(err, unix.EINTR) {
 		err = call(int(f.Fd()))
