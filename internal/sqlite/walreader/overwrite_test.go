@@ -236,8 +236,8 @@ func TestClosedDescriptorIsJudgedByTheContent(t *testing.T) {
 			itemPage, 0, []string{increment, "UPDATE items SET value = randomblob(50000)", "PRAGMA wal_checkpoint"},
 		},
 	} {
+		// The child process of a parallel test would delay the close of file.
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			r, writer, _ := prepareOverwrite(t, 0)
 			file, err := os.OpenFile(r.path, os.O_RDWR, 0)
 			require.NoError(t, err)
