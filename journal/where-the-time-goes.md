@@ -8,7 +8,7 @@
 2. In each phase, how far is the time from the hardware's limit, and what do the machines do meanwhile?
 3. What breaks first with more load, more forks, more tenants, a store that has not split its prefixes, and a lost zone?
 
-Since that run, [the work after the loss of a zone is bounded](lost-zone-at-peak.md), and 400 processes recover at 1,000 txn/s. A second run is to answer whether 400 nodes recover at 500,000 txn/s, where every survivor waits for every lost node, and what 100,000 tenants and 100 forks a second cost them.
+**The run on separate machines was not repeated** after its fixes, because [the smaller run](hour-long-run.md) that had to pass first missed its targets. So it is not known whether 400 nodes now survive the loss of a zone at 500,000 txn/s, or what more tenants cost them. The [last section](#after-the-fixes-400-processes-on-one-machine) has the newer figures of one machine.
 
 ## Answers
 
@@ -75,3 +75,21 @@ The budget ended before more load and more tenants were tried on 400 nodes. A re
 | 1.5 times the load | 89% acknowledged, 59,900 txn/s; the rest was refused with `rate_limited`. Lag 1.2 s. Nothing was fenced. |
 | One partition for the whole cluster, with 9% of S3's limits | Lag 26 s and forks of 20 s. Reads of packs, for forks and moves, filled the limit, and index writes need reads too. |
 | A frozen zone | Steady tenants writable after 13; 20; 24 s (half; 90%; last). The 24 survivors carried 78% of the load after a minute. All 556 restores were exact. |
+
+## After the fixes: 400 processes on one machine
+
+This is not the full size: 32 cores carried 1,500 txn/s, and tenants had at most 2 MB. The code is that of `24ae3679`, and [another entry](lost-zone-at-peak.md#400-processes-on-one-machine) has the commands. A cell covers three runs. All nodes share the cores, so there is no slower machine, and the times of single nodes and the shares of sending and disk were not recorded. "Busy" is from `/proc/stat`.
+
+| Phase | Limit, and how it is counted | Time | Single requests: p50; p99 | Busy, % | Why it took longer |
+|-|-|-|-|-|-|
+| Start of a new cluster | 8 s: the 0.6 s of CPU time that a node of 80 took, spread evenly | All ready after 17–29 s (18 starts) | | Not recorded | Waiting for others: one node reads every record |
+| Creations by 200 clients, in a new cluster's first 10 s | 1,050 a second: two rounds of PUTs for each client | **179, 184 and 107 a second**; no error | 1.0–1.8; 2.1–2.8 s | 76–82 | Computing. In the slowest run the host took 13%. |
+| Steady load with 20 forks a second | Lag 0.46 s; fork 0.2 s | Every commit acknowledged | Busy commit 6–11; 30–126 ms. Busy lag 0.54–0.56; **0.66–0.69 s**. Fork 0.34–0.41; 0.60–0.82 s. | 71–82 | Polls, 0.2 s apart here, add to the measured lag |
+| 1,000 forks at once, on 30 nodes | 0.2 s each, if the store has no limit | 4.6–**5.2 s**; no error | 3.4–3.6; 4.4–5.1 s. Others' commit p99 **276–371 ms**. | 48–54 | Waiting for the store: its one prefix throttled 16,000 to 19,000 requests |
+| A frozen zone, at 1,000 txn/s | 4 s, as above | Half of its tenants writable after **17, 25 and 35 s**; 99% after 19 s, 32 s, and only after the load | Commit 0.1–1.6; 7–15 s | 73, then 90 | Computing. Each second had about 2,500 polls for claimers, 1,500 probes, 1,400 handshakes and 1,200 directory calls, for 660 forwarded requests. |
+
+### What stands in the way
+
+- **The cores.** The nodes used 18 to 20 in the steady load and the creations, and use about 9 when idle. In a profile of 80 idle nodes, 54% was the Go scheduler and 18% reading the replication connections.
+- **A creation has no peak to remove.** In a profile of 80 nodes, the handler had 11%, the S3 client 15% and the scheduler 15%. Each of the 400 nodes creates four or five tenants in the run, so most calls are the first between two nodes. An [earlier run](name-directory.md#400-processes) had 250 a second, over 20 s and after a warm-up. That its code was faster is unlikely: with 75 nodes on six cores, in three alternating runs of `churn`, it created 39 to 48 a second, and this code 49 to 55.
+- **Not changed:** an entry node probes each owner that it forwards to, claims are not admitted against a node's own commits, a machine that has lost half its CPU keeps its tenants, and new nodes poll one key until the cluster is founded.
