@@ -30,6 +30,8 @@ The last two find a change after commits were published, so the period that they
 
 In three alternating runs of `bilberry bench agent --size-scale 0.03 --duration 10s`, the agent took 168, 127 and 190 µs a transaction without the guards, and 163, 116 and 161 with them. The machine's load was 110 to 240, so any cost is below that noise. Each connection of the application now raises four inotify events, so a stalled agent's queue overflows, and its files resync, after about 4,000 connections.
 
+On an idle machine, with `--size-scale 0.1 --duration 15s`, `2fc3acf0` without the guards alternated with `76b69e55`. The agent took 175, 189 and 190 µs a transaction without them, and 192, 193 and 186 with them. A busy transaction's p99 was 0.51 to 0.55 ms, against 0.57 to 0.70, so the guards probably cost the writer some tens of microseconds there.
+
 ## What remains
 
 A store to a mapping, or a write below the file system, raises no event. A write in a checkpoint's milliseconds, through a descriptor that cannot be told from a connection's, raises the same events as the checkpoint alone. Only reading every page separates such histories, hence assumption A6 of the [guarantees](../docs/use/guarantees.md#assumptions).

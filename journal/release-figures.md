@@ -36,6 +36,24 @@ On 400 node processes, 200 clients that called random nodes for 20 s created **2
 
 With 2,500 tenants a node, `dense --size-scale 0.05 --warm-up 70s --duration 40s` had a lag of **0.67 s** at 1,943 txn/s. The median node used 0.79 cores, 376 MB and 387 descriptors (one run, on a busy machine). Almost idle, it used 0.05 to 0.06 cores. In simulated time, the requests of a tenant with a commit every 10 s cost $0.038 a month, [if its node logs little](small-tails.md).
 
+### With the commit log, limits, usage and the audit log
+
+`2eb2f1dd` ran alternately with 0.4, with the three scenarios side by side on 32 cores. It also records rewritten rows. All 1,284 sampled restores were exact. Only the third pair had a quiet host.
+
+| | `2eb2f1dd` | 0.4 |
+|-|-|-|
+| CPU time taken by the host, % | 30, 5, 0.1 | 16, 48, 0.1 |
+| `fork --tenants 60`: p50, s | 0.342, 0.348, 0.321 | 1.07, 1.05, 1.07 |
+| Its p99, s | 0.64, 0.59, 0.54 | 1.32, 1.44, 1.39 |
+| `churn --clients 6 --duration 20s`: creation p50, s | 0.316, 0.322, 0.302 | 0.749, 0.793, 0.777 |
+| `one-server --size-scale 0.1 --duration 20s`: lag, s | 0.459, 0.478, 0.460 | 0.528, 0.564, 0.509 |
+| Busy commit p99, ms | 22, 12.7, 9.9 | 18, 124, 9.4 |
+| Its p99.9, ms | 41, 37, 13 | 41, 211, 12 |
+| Backup CPU, µs a transaction | 389, 305, 309 | 641, 658, 521 |
+| SQL CPU, likewise | 408, 350, 324 | 400, 464, 330 |
+| Retained bytes, likewise | 330, 330, 331 | 331, 330, 330 |
+| Cost per million commits, $ | 0.0276, 0.0250, 0.0267 | 0.0295, 0.0294, 0.0274 |
+
 ## The agent
 
 `bilberry bench agent --size-scale 0.1 --duration 20s --warm-up 3s --litestream PATH`, on an otherwise idle machine: 50 files and 2,500 txn/s, of which the busy file has 100 MB and 2,000. Litestream is 0.5.22 with its defaults, in two runs that end before its deletions and later compactions.
