@@ -162,9 +162,10 @@ Reviews and runs: [Overload scenarios](overload-scenarios.md); [Safety review of
 - [Data after a failed fsync](failed-fsync.md)
 - [The last-copy oracle](last-copy-oracle.md)
 - [Reverts, table restores and marks in the checker](checking-undo.md)
-- [The independent check of the third release](final-check.md)
+- [The independent check of the third release](final-check-of-the-third-release.md)
 - [The long campaign after the fixes](long-campaign-after-the-fixes.md)
 - [The final check after the fixes](final-check-after-the-fixes.md)
+- [The final check of the release after 0.4](final-check.md)
 
 Reviews and runs: [Baseline](baseline.md); [Figures of 0.3, 0.4 and the release after it](release-figures.md); [Figures of the first release: one server](first-release-figures.md); [Figures of the first release: the fleet](first-release-fleet-figures.md); [What broke on the way to 400 nodes](fleet.md); [Where the time goes](where-the-time-goes.md); [A lost zone at peak load](lost-zone-at-peak.md); [An hour on separate machines](hour-long-run.md); [What the safety work cost](cost-of-evidence.md); [The fault campaign](fault-campaign.md); [Campaigns of the whole-node simulation](simulation-campaigns.md); [The last failing seeds, and the reviews' open findings](simulation-triage.md); [Nodes that stayed unavailable after an index rollback](triage-index-rollbacks.md); [Failing seeds about expiry and reported damage](triage-expiry.md); [Failing seeds about destroyed last copies](triage-last-copies.md); [Intact points that did not restore](triage-intact-points.md); [Review of relaxed rules and replaced tests](rule-review.md); [Review of the tests, rules and promises that fixes changed](strictness-review.md); [Review of the tests that new rules removed](strictness-review-2.md); [Wrong timestamps after a suspension](triage-uncertain-time.md); [Design review](design-review.md); [Safety review](safety-review.md).
 

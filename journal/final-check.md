@@ -1,98 +1,108 @@
-# The independent check of this release
+# The final check of the release after 0.4
 
-Someone who wrote none of the code listed the promises, read the two judges, and ran three campaigns. No limit, timing, workload or seed was changed after a failure.
+A model that wrote none of the code ran these checks on one shared machine, and then wrote the three fixes below, which nobody else has read. `72c38a27` is the commit that it checked last. The simulation, `make check-long` and the upgrade tests are not part of this entry. The client, the judge and the scripts are not in the repository.
 
-## Method
+## Findings
 
-| Campaign | Content |
+No check found a lost write or wrong content.
+
+| Finding | State |
 |-|-|
-| Separate machines | `bilberry check --cluster --seed 7001 --duration 5m --tenants 16 --write-rate 200 --restore-rate 27`. Six nodes in three failure domains, the emulator (profile `s3`) and the checker each had their own virtual machine. |
-| Local clusters | The flags of `make check-long`, seeds 7101 to 7116, each on its own 8-core machine |
-| Simulation | Seeds 1 to 20,000, and seeds 1 to 200 in variants 1 to 15, in the replaying build with `-seed-timeout 60s` |
+| [t320](bugs/t320-openapi-defines-an-anchor-twice.md): PyYAML refused the OpenAPI document | Fixed |
+| [t321](bugs/t321-starting-node-refuses-a-revocation.md): a starting node refused a revocation with `conflict` | Fixed |
+| [t322](bugs/t322-first-copy-omits-a-needed-snapshot.md): a mirror could report a tenant as copied that it could not restore | Fixed |
+| The shortened manual promised `expected_id` for every call | Corrected |
+| Assumption A6 is a limit of cost, since reading every page detects its violation | Known issue t355 |
 
-The separate machines had 21 faults, some overlapping: 8 power losses that dropped unsynced writes (one of all six nodes), 6 partitions (one in a single direction, one of all nodes from the store), 4 pauses, 2 slow disks, and one machine destroyed for good, with five more faults after it. No operator command ran.
+## The record of clients' requests
 
-Small tenants take the sparse and standby paths with `sparse_threshold_bytes=0` and `standby_size_bytes=131072`. The checker sets both for its own clusters; a running cluster needs them in its configuration. The other settings were `gc_grace=2s`, `compaction_interval=3s`, `verify_interval=20s` and `idle_timeout=3s`. The failover timeouts had their defaults.
+Five node processes ran in network namespaces of their own, with two emulators (profile `s3`), a mirror and an agent. About 50 clients sent requests to random nodes, for tenants drawn with weight 1/rank^1.3. Compaction, collection, dormancy and verification had intervals of 4 to 60 s, and the thresholds for sparse copies, switches and standbys were under 1 MB.
 
-## Results
+Each run takes 6 minutes and has 16 faults, one after another: kills, SIGTERM, pauses, a node cut off from its peers, its store or both, an empty disk, two old disks, a store outage, another with a lost disk, nine kinds of store errors, a kill of all nodes, and one of the mirror and the agent. Under load, it then deletes the bucket and every disk, and runs `cluster recover` on the mirror.
 
-**Neither commit passed.** Later commits had no campaign.
+The judge computes the rows of every txid from the requests alone. A txid without an acknowledgement must equal the effect of one request whose outcome was unknown.
 
-| | a4f1fe5 | c5f4c28 |
+| Seed | Commit | Requests | Acknowledged writes | Violations |
+|-|-|-|-|-|
+| 11, 12 | `9d8b46bd` | 58,457 | 24,441 | t321, twice in each |
+| 13 | `5d2ae1db` | 41,315 | 20,565 | None |
+| 14 | `8cef910c` | 40,432 | 20,992 | None |
+| 15, 16 | `72c38a27` | 80,867 | 40,950 | None |
+
+The counts below are of seeds 15 and 16.
+
+| Promise | Check | Count |
 |-|-|-|
-| Separate machines: violations | 26 | 26 |
-| Acknowledged writes; checked restores; past queries; resets | 38,583; 8,867; 2,978; 155 | 35,026; 7,934; 2,825; 145 |
-| Sampled statuses: all; sparse; with a standby | 6,041; 1,350; 2,556 | 5,813; 1,607; 2,443 |
-| Local clusters that failed | 0 of 16 | 1 of 16 |
-| Acknowledged writes; checked restores; faults; damaged objects | 197,489; 116,009; 1,283; 196 | 200,588; 118,222; 1,284; 198 |
-| Seeds that failed, of 20,000 | 32 | 109 |
-| Variants that failed, of 3,000 | 3 | 16 |
+| P6, C1, C2, K4, K5, O7 | Each txid is used once, follows real time and has the model's rows. Refused and rolled-back writes leave nothing. | 61,457 orderings; 15,851 reads |
+| P6 in an outage | Reads and writes of the first 16 tenants, in its last 9 s | 3,391 of 3,391 succeeded |
+| P1, P2, P4, P11, C20, K15 | Restores from the store and the mirror, downloads, exports and past SQL have the model's rows. A txid keeps its bytes, checksum and time. | 2,760 files; 1,337 queries |
+| P1, C3 | `backup_txid` never decreases, and `sync` covers earlier commits | 4,032; 292 |
+| P3, C16 | A time selects the last commit before it, also by the client's clock | 1,219, and 2 right refusals |
+| P7, C9 | Every parent is listed; no intact object is called damaged | 96; 220 |
+| P9 | Lag p99 of statuses without a fault | 0.35 s |
+| P10, C4, C17, C19 | Forks, in-place restores and resets continue the model | 90 forks |
+| Commit log, diff | Txids, row counts and changed rows equal the model's | 36,573 commits; 270 diffs |
+| Revert, table restore, marks | Rows, counts and conflicts equal the model's; a mark keeps its txid | 226; 83; 329 |
+| C5, name directory | Three creations race for a name, and no node serves a deleted tenant | 295 replies |
+| Dormant tenants, purge | A deleted fork restores and is undeleted, also after `dormant_after`. A purged one does not restore, nor return in the recovery. | 51 deleted; 26 purged |
+| K6, K19, K20, staff roles | Read-only, foreign, revoked and lesser tokens are refused | 434 |
+| Limits | `block_writes`, also after a move; `max_size_bytes`; `delete_protection` | 97; 51; 24 |
+| Audit | Every acknowledged admin call has its record, before and after the recovery | 4,156 |
+| Usage | No commit counts twice, and only those of the last 32 s before a fault or the report may be missing | 244; 122 totals |
+| F1, F2, F4 | Each commit of a file is a txid or in a listed period. The cutover has them all, and leaves the file read-only. | 2 files |
+| Mirror, recovery | Each tenant continues from a state of the model, with its tokens and marks, and has every commit through `complete_through` | 98 tenants, at most 9.9 s behind |
 
-No run reported a lost write, and no real process returned wrong content. Nearly every sparse status was that of a shared fork. The second simulation had 2.8 million acknowledged writes, 175,152 of them on sparse copies, and 2,517 promoted standbys.
+The judge caught all 27 errors that were planted, one at a time, in the records of seeds 11 and 15.
 
-### Real processes
+It was corrected after false alarms in seeds 11 and 14, and not afterwards:
 
-- **Separate machines, `damage_report`.** The checker's machine opened 151,254 connections for 3,530 runs of `bilberry restore`, and used up its 16,384 ephemeral ports. Exact restores then warned that they could not read the end of the stream, and the judge takes such a warning for a report of damage. One warning of the second run named a timeout instead. Another 141 and 74 restores were refused for lack of a port. The first guess, that intact objects were called unreadable, was wrong.
-- **Seed 7109, `damage_report`.** A sparse copy needed a damaged layer. `verify` returned before the repair, and the next one reported the same object. The repair ended within a second.
+- An uncaptured period is one txid, whose commits must lie within the period.
+- A revert or table restore may be refused during another restore, or with `not_backed_up` during a fault. So may a diff or a reset, for the latter.
+- A verification may report a copy of a manifest that the store's faults have truncated, or end with `unavailable`.
+- A mirror may have only txid 0 of a new tenant. A purged tenant's unacknowledged txid is taken from the one request that can explain it.
+- The client took t321's refusal for a revocation, and then reported the token's use.
 
-### Simulation
+**Not checked by this record:** the scale and throughput of the brief; P5; P8 and C6 to C14, as no stored data is damaged; P12 and L1 to L6; retention and expiry; clock faults, power loss, disk errors and overlapping node faults; the drivers, WebSocket, TLS and the console; imports; F3 and F5; `max_fork_count`; that a purge erases bytes or a tenant has become dormant; `store promote`, `store repair`, drains and the fleet commands; V1 to V5. Databases were under 1 MB. The scripts below cover several of these.
 
-| Violation | a4f1fe5 | c5f4c28 |
-|-|-|-|
-| `txid_meaning` | | 7273 |
-| `early_expiry` | | 6577, 16699 |
-| `last_copy_database` | 2147, 2166, 4996, 5687, 11507, 14225 | 5687, 14190, 18754, 19845 |
-| `last_copy_reference` | 1333, 8487 | 1763, 12819 |
-| `last_copy_object` | | 869 |
-| `intact_point_failed` | 1399, 2253, 4613, 7303, 9417, 9679, 15791, 18078; 18 in variant 2; 138 in variants 2 and 11 | 5915, 18078 |
-| `unlisted_loss`; `listed_point_failed` | 344, 8226, 15991; 4993 | |
-| `timestamp_untrue` | | 443, 467, 680, 1245, 1420, 1899, 2136, 3024, 3037, 3181, 4530, 4573, 5110, 7211, 7482, 7623, 8142, 9157, 10135, 11121, 11737, 12111, 12634, 13494, 13595, 15098, 15602, 15623, 16082, 16356, 16832, 16856, 17145, 17275, 17327, 18459, 19022, 19757 |
-| `shared_object_leaked` | 4028, 5661, 9952, 10190, 15646, 16308, 17839 | 86, 181, 262, 649, 744, 1398, 1678, 1842, 2404, 3347, 3840, 3903, 4345, 4689, 5485, 5661, 5823, 6044, 6228, 7254, 7298, 7697, 7870, 8854, 9215, 10190, 10243, 10664, 10909, 11926, 12075, 12471, 12701, 12950, 13055, 13239, 13341, 13369, 13772, 14097, 14159, 14191, 14390, 14689, 14948, 15301, 15371, 15614, 15844, 18158, 18369, 18694, 18842, 19125, 19820, 19847; 181 in 12 variants; 86 in 4 |
-| `tenant_unavailable` | 2904 | 7556 |
-| `node_degraded`; `goroutine_leak` | 17027; 9331 | |
-| `node_not_ready`; `local_damage` | | 16174; 8224 |
-| Timeout after 60 s | 19144, 19985 | |
+## The testers' scripts
 
-- **Seed 7273 is a silently wrong fork.** A tenant was deleted and its name reused while its former owner was paused. A fork of that name, sent to the paused node, succeeded with the deleted tenant's txid 4. The seed has no damage and no clock fault. `buildForkRequest` confirmed ownership only for tenant tokens, so the fenced owner gave an administrator's fork its outdated source id.
-- Each `timestamp_untrue` is a refusal whose candidates lack the right txid. None is a silent answer.
-- Between the commits, 57c3e60 changed expiry and let shared clock faults meet short retentions. That probably explains the growth, since 68 of the 72 leaks follow a clock fault. It was not bisected.
-- Of the 125 failures, 83 were replayed on b3234ba, and 78 still failed.
-- The two seeds that timed out pass with the default timeout, in 55 and 78 s of CPU time.
-- This check did not diagnose the other seeds. Some `last_copy_*` reports may be [false](simulation-blind-spots.md#campaigns); treat them as losses until each is explained.
+Of 179 scripts on `72c38a27`, 176 passed, 17 of them with an adapted setup. The testers' own checker of a client record passed too, once it knew the code `TRANSACTION_ABORTED`.
 
-## What the checker does not check
+| Failed | Reason |
+|-|-|
+| e104, e134 | Writes are refused while an outage interrupts a move, as the manual says. |
+| o15 | Known issue j18. It failed 4 of 6 runs, and 2 of 3 on 0.4, on shared cores. |
 
-| Promise | Checked | Not checked |
-|-|-|-|
-| P1, P2 | Positions; content and bytes of sampled txids, and of every txid without an acknowledged write | Every txid, expiry and accepted loss: only in the simulation |
-| P3 | Answers against the reported commit times, also for past SQL | True time, clock faults and the 10 s bound: only in the simulation. With `--cluster`, any `timestamp_uncertain` passes. |
-| P4 | Exact file or no file; the error names the damaged key | With `--cluster`, no object is damaged and `unavailable` passes until the audit. |
-| P5, P8 | In local clusters | On separate machines |
-| P6 | Linearizability of commits and reads; SQL during a store outage, in local clusters | Backpressure near the log's limit |
-| P7 | Every listed link | |
-| P9, P12 | | Not at all. The simulation bounds the lag of a recovered cluster at 4 s. |
-| P10 | Forks, shared forks and resets, through the source's deletion and restore | The expiry of a source or fork, and the release of pins: only in the simulation. The audit requires no reset to succeed. |
-| P11 | Six rows and the txid of each past query; whole exports of sparse copies | Other pages of a past query. The audit requires no past query to succeed. |
+| Adapted | Change of the setup |
+|-|-|
+| d30, e101 to e108, e127 | `store add-url` lists each proxy. Those of e101 to e108 poll every 50 ms instead of 5. |
+| u2 | `cluster recover` replaces `accept-loss`. |
+| e205 | It starts from 0.4, and so expects format 4 instead of 1. |
+| e401 | All nodes stop for the upgrade. |
+| e414 | It derives the manifest's key from the tenant id, since a small snapshot has no object. |
+| e609 | It damages the manifest, since format 5 writes no time record. |
+| d35, m3 | They delete the packs too, which otherwise repair the segment. |
+| e601 | It has no replicas, a clean stop, and a shortage of at most 2 s. This copy fails on 0.3. |
 
-The checker has no count of sparse reads or promoted standbys, so it would pass without either; the simulation requires both. Its databases are small enough to hydrate at once. No campaign covers large databases, TLS, tenant tokens on real processes, a real object store or mixed releases.
+e206 needed only the executable of 0.2. All but e407 ran in a network namespace of their own.
 
-## Changes to the judges and tests since 8b00272
+## Changes to promises and tests
 
-No rule about content, txids or lost writes is weaker.
+The guarantees lost nothing in the shortening of the manual: only links and one term changed, and A6 was added. One promise is narrower than in 0.4: a console session can now read rows and run read-only SQL at a past point, as the changelog says.
+
+Every test line that was removed or altered since `a1d53f2d` was read, with the rules of the simulation and the checker. None had to be restored.
 
 | Change | Verdict |
 |-|-|
-| Parent links skip `recovery` generations | As strict for every other generation. The checker still requires that a link never changes. The simulation accepts any parent id if only recovery generations precede it, as it does when the parent has expired. |
-| 2095613: a hedged upload is not corrupted twice; a source's checkpoint is no copy of a fork's undo point | Both were false reports. |
-| 2095613: a failed fsync no longer met another disk fault | **Not a false report.** One transient I/O error made a readable log count as empty until the process ended, and health advised `accept-loss` (seeds 10085 and 18100 of 09720c5). bc6259b fixed that and restored the fault. |
-| 704ab82: lifecycle tests expect a recovered point instead of retired files | Stricter: the txid must restore exactly after the files are collected. Three tests still require that an unrecoverable copy stays. |
-| `TestBackupTimeResolvesAfterAnOwnerWhoseClockWasAhead` | **Weaker.** A timestamp that has resolved may later give `timestamp_uncertain`, though never another txid. P3's limit now says so. |
-| A fork without its own snapshot may stay down after damage | Wider than P10's limit: damage to any tenant's object excuses it, not only an ancestor's. Unchanged. |
-| 77fca85, d3820ce | As strict. The one pack that may remain must be empty, and the explicit compaction changes no assertion. |
+| `801347ab`: the checkpointed txid is read before the replay | Stricter |
+| `fc7f8ec8`: the monitor sees archived generations | Right. It accepts a proof from an archived inline snapshot, and now requires one for such txids. |
+| `2b07963c`: a first copy may omit the latest snapshot | The test is as strict, but the fix had t322. |
+| A creation and a fork may make two more peer calls | Right: they are the audit copies, both are required, and a third counts as before. |
+| The age sweep may list one page for each aged kind | The same bound for each kind; there are more kinds. |
+| The last-copy oracle excuses a tenant that is deleted and whose purge has begun | Right |
+| The checker does not wait for the expiry before a mark if any txid is lost | Wider than its reason, a lost mark. The rule is new, and was left. |
+| Expected failures t61, t100, t213 and t214 are assertions | Stricter; t355 has the rest of t213. |
+| A `_FILE` variable is no longer refused; an owner token has more routes | Each follows a documented feature, with its own test. |
+| A handoff scenario waits for its setup's client before the outage | As strict |
 
-## After the check
-
-- An administrator's fork now confirms the source's owner (seed 7273). That change has no test of its own.
-- `shared_object_leaked` no longer applies after a shared clock step of an hour or more, since expiry then waits beyond the rule's 30 minutes. A second reader agreed for steps that delay expiry, and noted that the other direction may not need the exemption. A deadline that grows with the step would keep more coverage.
-- Neither change has had a campaign.
-- One later run of the 200 seeds in `make test` failed seed 199. After every node's clock was a minute behind, a fork's timestamp was refused with candidates 2 to 4, although txid 2 committed after it. That is not fixed.
+The fixes `7387966a` and `7f526a6c` only bound heartbeats and read the store's clock once more. Neither removes an uncertain range without a checked answer.
