@@ -106,3 +106,14 @@ Every test line that was removed or altered since `a1d53f2d` was read, with the 
 | A handoff scenario waits for its setup's client before the outage | As strict |
 
 The fixes `7387966a` and `7f526a6c` only bound heartbeats and read the store's clock once more. Neither removes an uncertain range without a checked answer.
+
+## New simulation seeds
+
+About 2,700 unused seeds ran, not the planned 10,000: one takes 12 s of CPU time. Ten failed.
+
+| Seeds | Commit | Failures |
+|-|-|-|
+| About 680 from 700001 | `801347ab` | Two of t272, two unfinished purges after a clock step (probably t240), t241, and an error of the monitor. The seeds of the last two passed with their fixes; the others were not replayed. |
+| About 800 from 710001 | `cb4809f5` | A rewind that named the generation before its parent, and an error of the monitor. Both seeds passed with their fixes. |
+| About 500 from 720001 | `1fcaa8ac` | None |
+| 700 from 730001 | `76b69e55` | [t242](bugs/t242-rollback-between-two-torn-writes.md), and a [refused timestamp](untried-leads.md). Both are open. |

@@ -30,6 +30,8 @@ Independent testers noted these while they checked the [fixes](bugs). None is co
 | Slow store | On a slow link, hedges that keep pace double a transfer, and an in-place restore of 64 MB reads its chunks twice. After n2412's fix, the tests of `objectstore` hung once, probably in `TestBodyThatAlwaysFailsAfterAPauseIsDamage` or `TestConfirmedPutIsWholeUnderEveryFault`; about 900 and 70 further runs of these did not. |
 | Listings | By the code, a listing still marks a rolled-back undeletion if the newest manifest returns between its two reads of it (n2414). |
 | Tests | The simulation's last-copy oracle lets a later layer replace the pages of a damaged block even if a segment lies between the two layers, where a restore fails with `object_corrupt`. In random histories with forks, it counted 268 of 20,908 points as restorable that were not, all of that shape; before n2452 it counted 264. |
+| Clocks | In simulation seed 730346 of `76b69e55`, a node was killed and its stream's index was rolled back past packs that it had deleted. A timestamp 4 s before the kill was then refused with 100 candidate txids, although no clock was wrong. It is not diagnosed. |
+| Slow store | In one schedule of `TestTenantIsCreatedDeletedAndUndeletedOnASlowStore`, the status of an absent name was `unavailable` instead of `tenant_not_found`. 40 other schedules passed. |
 | Tests | `runAfterPut` also triggers on a refused PUT, so its other tests may fail like s192. |
 | Start | Two killed nodes did not start within 100 s beside a peer that stayed paused or without its store, also before s232. It may be the documented wait for a recovery quorum. |
 | Import | The check of rowids in triggers reads tokens, and may miss other forms of query (n2101). It refuses the harmless `UPDATE users ... WHERE rowid = (SELECT owner FROM items WHERE rowid = new.rowid)`, which the third release imported. |
