@@ -12,8 +12,9 @@ test: ## Run the tests
 	$(GO) test $(TEST_FLAGS) $(filter-out %/test/lifecycle,$(shell $(GO) list ./...))
 	$(MAKE) test-scenarios test-seeds
 
+# Each package uses several cores. All at once, they starve the tests with real timeouts, such as a node's probes.
 test-race: ## Run the tests of the internal packages with the race detector (needs a C compiler)
-	$(GO) test -race $(TEST_FLAGS) ./internal/...
+	$(GO) test -race -p 6 $(TEST_FLAGS) ./internal/...
 
 lint: ## Run go vet and golangci-lint
 	$(GO) vet ./...
