@@ -2,6 +2,7 @@ package compatibility_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,8 +14,14 @@ import (
 	"bilberry.dev/bilberry/internal/tools/devcluster/clustertest"
 )
 
-// releaseCommits is in order of release. Only the last one runs beside the current release.
-var releaseCommits = []string{"a0e669e", "8b00272", "ad6a748", "e1eab94"}
+// These lists are in order of release. Only peerReleaseCommits run beside the current release.
+var (
+	excludedReleaseCommits = []string{"a0e669e", "8b00272", "ad6a748"}
+	peerReleaseCommits     = []string{format4Commit, "dbd7b3a6"}
+	releaseCommits         = slices.Concat(excludedReleaseCommits, peerReleaseCommits)
+)
+
+const format4Commit = "e1eab94"
 
 const logSearchBytes = 1 << 20
 
@@ -47,7 +54,7 @@ func TestClusterOfEachReleaseOpensAfterAllNodesStop(t *testing.T) {
 }
 
 func TestClusterOfEachReleaseOpensWithoutOneOfItsMachines(t *testing.T) {
-	for _, commit := range releaseCommits[:len(releaseCommits)-1] {
+	for _, commit := range excludedReleaseCommits {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
 			cluster := startLoadedCluster(t, commit)
@@ -77,7 +84,7 @@ func TestClusterOfEachReleaseOpensWithoutOneOfItsMachines(t *testing.T) {
 }
 
 func TestNodeRefusesToRunBesideAReleaseBeforeFormat4(t *testing.T) {
-	for _, commit := range releaseCommits[:len(releaseCommits)-1] {
+	for _, commit := range excludedReleaseCommits {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
 			cluster := startLoadedCluster(t, commit)

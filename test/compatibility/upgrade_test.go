@@ -162,8 +162,13 @@ func (c loadedCluster) requireRefusedMarkDryRun(binary string) {
 }
 
 func TestClusterUpgradesNodeByNodeUnderLoad(t *testing.T) {
+	for _, commit := range peerReleaseCommits {
+		t.Run(commit, func(t *testing.T) { checkNodeByNodeUpgrade(t, commit) })
+	}
+}
+
+func checkNodeByNodeUpgrade(t *testing.T, commit string) {
 	t.Parallel()
-	commit := releaseCommits[len(releaseCommits)-1]
 	cluster := startLoadedCluster(t, commit)
 	current, released := clustertest.BuildBinary(t), findReleasedBinary(t, commit)
 
@@ -180,7 +185,7 @@ func TestClusterUpgradesNodeByNodeUnderLoad(t *testing.T) {
 		for index, tenant := range cluster.tenants {
 			tenant.exerciseOperations(cluster.testCluster, cluster.Nodes[(stepIndex+index)%len(cluster.Nodes)].ID)
 		}
-		if stepIndex == 0 {
+		if stepIndex == 0 && commit == format4Commit {
 			cluster.requireRefusedMarkDryRun(current)
 		}
 	}

@@ -16,7 +16,7 @@
 //
 // Another node writes `removed`, for `node remove`. The next registration clears it.
 //
-// A node that writes format 5 also stores an alias, `nodes/~<id>/index` (`-<id>` in format 4, `_<id>` in 3), in a
+// A node that writes format 5 or later also stores an alias, `nodes/~<id>/index` (`-<id>` in format 4, `_<id>` in 3), in a
 // record of version 1. A starting node of an earlier release probes it. The receiver then raises the `version` of
 // that node's record, which keeps it from serving.
 //

@@ -20,20 +20,18 @@ import (
 
 const formatCheckInterval = 2 * time.Second
 
-// formatSupport is what is known of a node and one format. A higher value decides for the cluster.
-type formatSupport int
+// formatLimit is the highest format that some nodes are all known to read, and the one of them that sets it.
+type formatLimit struct {
+	format int
+	// node is empty if format is formatgate.CurrentFormat.
+	node string
+}
 
-const (
-	// formatReadable: the node reads the format, or holds no data.
-	formatReadable formatSupport = iota
-	formatUnreadable
-	// formatInUse: the node has found that every node reads the format, and may have written it.
-	formatInUse
-)
-
-// FormatUpgrade opens the format gate of its Membership once every node reads the current format.
+// FormatUpgrade opens the format gate of its Membership for each format that every node reads.
 type FormatUpgrade struct {
 	Membership *Membership
+	// RaiseMinFormat, if set, precedes the first write in a format. It keeps out the nodes that have yet to register.
+	RaiseMinFormat func(ctx context.Context, format int) error
 
 	awaitedNode atomic.Pointer[string]
 	// isFloorEnforced is set once no node below formatgate.MinPeerFormat runs or can start.
@@ -48,45 +46,49 @@ func (u *FormatUpgrade) GetAwaitedNode() string {
 	return ""
 }
 
-// Run repeats Check until the gate allows the current format, and then registers the node's alias. It ends with ctx.
+// Run repeats Check until the gate allows the current format, and registers the node's alias. It ends with ctx.
 func (u *FormatUpgrade) Run(ctx context.Context) {
-	for !u.Membership.FormatGate.Allows(formatgate.CurrentFormat) && contextutil.Sleep(ctx, formatCheckInterval) {
+	u.waitForFormat(ctx, formatgate.RecordFormat)
+	for ctx.Err() == nil && u.Membership.RegisterAlias(ctx) != nil {
+		contextutil.Sleep(ctx, recordLifetime)
+	}
+	u.waitForFormat(ctx, formatgate.CurrentFormat)
+}
+
+func (u *FormatUpgrade) waitForFormat(ctx context.Context, format int) {
+	for !u.Membership.FormatGate.Allows(format) && contextutil.Sleep(ctx, formatCheckInterval) {
 		if err := u.Check(ctx); err != nil {
 			slog.Debug("checking the formats of the other nodes failed", "error", err)
 		}
 	}
-	for ctx.Err() == nil && u.Membership.RegisterAlias(ctx) != nil {
-		contextutil.Sleep(ctx, recordLifetime)
-	}
 }
 
-// Check fails beside a running node below formatgate.MinPeerFormat, and opens the gate if every other node
-// reads the current format. This node must be registered.
+// Check fails beside a running node below formatgate.MinPeerFormat, and opens the gate for the highest format
+// that every other node reads. This node must be registered.
 func (u *FormatUpgrade) Check(ctx context.Context) error {
 	gate := u.Membership.FormatGate
 	if gate.OpenFor(u.Membership.Self().Version); gate.Allows(formatgate.CurrentFormat) {
 		return nil
 	}
 	u.waitForFounder(ctx)
-	if !u.isFloorEnforced.Load() && !u.isFormatKnownInUse() {
+	if !u.isFloorEnforced.Load() && u.getFormatInUse() < formatgate.RecordFormat {
 		if err := u.enforceFormatFloor(ctx); err != nil {
 			return err
 		}
 		u.isFloorEnforced.Store(true)
 	}
-	node, err := u.findOutdatedNode(ctx)
+	limit, err := u.findFormatLimit(ctx)
 	if err != nil {
 		return err
 	}
-	format := formatgate.CurrentFormat
-	if node != "" {
-		format = formatgate.MinPeerFormat
-		if previous := u.awaitedNode.Swap(&node); previous == nil || *previous != node {
-			slog.Info("the previous format is written until every node is upgraded", "awaited_node", node, "format", formatgate.CurrentFormat)
+	format := max(limit.format, u.getFormatInUse())
+	if format < formatgate.CurrentFormat {
+		if previous := u.awaitedNode.Swap(&limit.node); previous == nil || *previous != limit.node {
+			slog.Info("the previous format is written until every node is upgraded", "awaited_node", limit.node, "format", formatgate.CurrentFormat)
 		}
 	}
 	if u.Membership.Self().Version < format {
-		if _, err := u.Membership.Register(ctx, func(record *Record) { record.Version = format }); err != nil {
+		if err := u.recordFormat(ctx, format); err != nil {
 			return err
 		}
 	}
@@ -94,72 +96,84 @@ func (u *FormatUpgrade) Check(ctx context.Context) error {
 	return nil
 }
 
-// isFormatKnownInUse reports whether a cached record shows that its node may have written the current format.
-func (u *FormatUpgrade) isFormatKnownInUse() bool {
-	return slices.ContainsFunc(u.Membership.ListKnownNodes(), func(node string) bool {
-		return u.Membership.GetMember(node).Record.Version >= formatgate.CurrentFormat
-	})
+// recordFormat excludes the releases that cannot read format, from the cluster and then from this node's id.
+func (u *FormatUpgrade) recordFormat(ctx context.Context, format int) error {
+	if u.RaiseMinFormat != nil {
+		if err := u.RaiseMinFormat(ctx, format); err != nil {
+			return err
+		}
+	}
+	_, err := u.Membership.Register(ctx, func(record *Record) { record.Version = format })
+	return err
 }
 
-func (u *FormatUpgrade) findOutdatedNode(ctx context.Context) (string, error) {
+// getFormatInUse returns the highest format that a node may have written, by the cached records.
+// That node has found that every node reads it.
+func (u *FormatUpgrade) getFormatInUse() int {
+	format := formatgate.MinPeerFormat
+	for _, node := range u.Membership.ListKnownNodes() {
+		format = max(format, u.Membership.GetMember(node).Record.Version)
+	}
+	return min(format, formatgate.CurrentFormat)
+}
+
+func (u *FormatUpgrade) findFormatLimit(ctx context.Context) (formatLimit, error) {
 	// An upgrade may take hours, during which each node polls one record instead of all.
 	if awaited := u.GetAwaitedNode(); awaited != "" {
-		if node, err := u.findOutdatedNodeAmong(ctx, []string{awaited}); node != "" || err != nil {
-			return node, err
+		if limit, err := u.findFormatLimitAmong(ctx, []string{awaited}); limit.format <= u.getFormatInUse() || err != nil {
+			return limit, err
 		}
 	}
 	if err := u.Membership.refreshRing(ctx, 0); err != nil {
-		return "", err
+		return formatLimit{}, err
 	}
-	return u.findOutdatedNodeAmong(ctx, u.Membership.ListKnownNodes()[1:])
+	return u.findFormatLimitAmong(ctx, u.Membership.ListKnownNodes()[1:])
 }
 
-func (u *FormatUpgrade) findOutdatedNodeAmong(ctx context.Context, nodes []string) (string, error) {
-	if u.isFormatKnownInUse() {
-		return "", nil
-	}
+// findFormatLimitAmong stops once the result cannot exceed the format in use.
+func (u *FormatUpgrade) findFormatLimitAmong(ctx context.Context, nodes []string) (formatLimit, error) {
+	limit := formatLimit{format: formatgate.CurrentFormat}
 	for batch := range slices.Chunk(nodes, ReadConcurrency) {
-		supports := make([]formatSupport, len(batch))
+		if limit.format <= u.getFormatInUse() {
+			break
+		}
+		formats := make([]int, len(batch))
 		var group errgroup.Group
 		for index, node := range batch {
 			group.Go(func() (err error) {
-				supports[index], err = u.readFormatSupport(ctx, node)
+				formats[index], err = u.readMaxFormat(ctx, node)
 				return err
 			})
 		}
-		if err := group.Wait(); err != nil || slices.Max(supports) == formatInUse {
-			return "", err
+		if err := group.Wait(); err != nil {
+			return formatLimit{}, err
 		}
-		if index := slices.Index(supports, formatUnreadable); index >= 0 {
-			return batch[index], nil
+		if lowest := slices.Min(formats); lowest < limit.format {
+			limit = formatLimit{lowest, batch[slices.Index(formats, lowest)]}
 		}
 	}
-	return "", nil
+	return limit, nil
 }
 
-func (u *FormatUpgrade) readFormatSupport(ctx context.Context, node string) (formatSupport, error) {
+// readMaxFormat returns the highest format that node is known to read, or the current one if it holds no data.
+func (u *FormatUpgrade) readMaxFormat(ctx context.Context, node string) (int, error) {
 	stored, err := u.Membership.reloadRecord(ctx, node)
 	switch {
 	case failure.CodeOf(err) == failure.NotFound:
-		return formatReadable, nil // The listed key is not a registration.
+		return formatgate.CurrentFormat, nil // The listed key is not a registration.
 	case err != nil && !failure.IsDamage(err):
-		return formatUnreadable, err
+		return 0, err
 	}
-	status, ProbeErr := u.Membership.Probe(ctx, node, time.Second)
-	switch {
-	case max(stored.Version, status.Record.Version) >= formatgate.CurrentFormat:
-		return formatInUse, nil
-	case ProbeErr == nil && status.Record.MaxFormat >= formatgate.CurrentFormat:
-		return formatReadable, nil
-	case ProbeErr == nil:
-		return formatUnreadable, nil
+	status, probeErr := u.Membership.Probe(ctx, node, time.Second)
+	if probeErr == nil {
+		return status.Record.MaxFormat, nil
 	}
 	// The stored max_format says nothing about the next process: the node may be down for a rollback,
 	// and the release that it was rolled back to may have kept that field.
 	if hasLeft, err := u.hasLeftCluster(ctx, stored); !hasLeft {
-		return formatUnreadable, err
+		return stored.Version, err
 	}
-	return formatReadable, nil
+	return formatgate.CurrentFormat, nil
 }
 
 // hasLeftCluster reports whether the unreachable node of record is removed, or is drained and stopped.
@@ -179,16 +193,9 @@ func (u *FormatUpgrade) hasLeftCluster(ctx context.Context, record Record) (bool
 	return isStopped && !hasAttachedTenant(index) && !u.Membership.MayOwnTenants(ctx, record.Node), nil
 }
 
-func (m *Membership) getWrittenFormat() int {
-	if m.FormatGate.Allows(formatgate.CurrentFormat) {
-		return formatgate.CurrentFormat
-	}
-	return formatgate.MinPeerFormat
-}
-
 // checkFormat refuses a node that cannot read what this node writes, so that it receives no tenant and no log.
 func (m *Membership) checkFormat(record Record) error {
-	if format := m.getWrittenFormat(); record.MaxFormat < format {
+	if format := m.FormatGate.GetFormat(); record.MaxFormat < format {
 		return failure.Errorf(failure.Unavailable, "node %s runs a release that cannot read format %d; upgrade it", record.Node, format)
 	}
 	return nil

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -142,12 +143,33 @@ func TestOutdatedNodeIsRefusedOnceTheFormatGateIsOpen(t *testing.T) {
 		outdated := fleet.addNode(t, "")
 		registerMaxFormat(t, outdated, formatgate.MinPeerFormat)
 		_, err := first.Probe(t.Context(), outdated.nodeID, 0)
-		require.ErrorContains(t, err, "cannot read format 5")
+		require.ErrorContains(t, err, "cannot read format 6")
 		_, err = first.Dial(t.Context(), outdated.nodeID)
-		require.ErrorContains(t, err, "cannot read format 5")
+		require.ErrorContains(t, err, "cannot read format 6")
 
 		later := fleet.addNode(t, "")
 		checkUpgrade(t, later)
 		require.True(t, later.FormatGate.Allows(formatgate.CurrentFormat))
+	})
+}
+
+func TestFormatGateOpensForTheLowestFormatThatEveryNodeReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := newMemoryFleet()
+		first, second, upgraded := fleet.addNode(t, ""), fleet.addNode(t, ""), fleet.addNode(t, "")
+		var raisedFormats []int
+		upgrade := &FormatUpgrade{Membership: upgraded, RaiseMinFormat: func(_ context.Context, format int) error {
+			require.False(t, format > formatgate.MinPeerFormat && upgraded.FormatGate.Allows(format), "the gate opened first")
+			raisedFormats = append(raisedFormats, format)
+			return nil
+		}}
+		for _, formats := range [][2]int{{4, 5}, {6, 5}, {6, 6}} {
+			registerMaxFormat(t, first, formats[0])
+			registerMaxFormat(t, second, formats[1])
+			time.Sleep(time.Minute)
+			require.NoError(t, upgrade.Check(t.Context()))
+			require.Equal(t, min(formats[0], formats[1]), upgraded.FormatGate.GetFormat())
+		}
+		require.Equal(t, []int{4, 5, 6}, raisedFormats)
 	})
 }

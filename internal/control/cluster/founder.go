@@ -27,11 +27,11 @@ func (u *FormatUpgrade) waitForFounder(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, founderTimeout)
 	defer cancel()
-	for !u.isFormatKnownInUse() {
+	for u.getFormatInUse() < formatgate.RecordFormat {
 		_, _ = m.Probe(ctx, founder, 0) // It caches the founder's record.
 		record := m.GetMember(founder).Record
 		isOutdated := record.Node != "" && record.MaxFormat < formatgate.CurrentFormat
-		if isOutdated || record.Removed || u.isFormatKnownInUse() || !contextutil.Sleep(ctx, founderPollInterval) {
+		if isOutdated || record.Removed || u.getFormatInUse() >= formatgate.RecordFormat || !contextutil.Sleep(ctx, founderPollInterval) {
 			return
 		}
 	}

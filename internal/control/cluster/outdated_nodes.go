@@ -30,9 +30,9 @@ func isAlias(node string) bool {
 // outdatedNodeLifetime is how long after its last answer an outdated node counts as running.
 const outdatedNodeLifetime = time.Minute
 
-// RegisterAlias writes this node's alias if the store lacks it. It does nothing until the gate allows the current format.
+// RegisterAlias writes this node's alias if the store lacks it. It does nothing until the gate allows formatgate.RecordFormat.
 func (m *Membership) RegisterAlias(ctx context.Context) error {
-	if !m.FormatGate.Allows(formatgate.CurrentFormat) {
+	if !m.FormatGate.Allows(formatgate.RecordFormat) {
 		return nil
 	}
 	return m.writeAlias(ctx)
@@ -47,7 +47,7 @@ func (m *Membership) writeAlias(ctx context.Context) error {
 // HandleAliasProbes makes server answer the probes of this node's alias.
 func (m *Membership) HandleAliasProbes(server *peer.Server) {
 	probeMethod.Handle(server.AddAlias(aliasPrefix+m.nodeID), func(ctx context.Context, caller Record) (Status, error) {
-		format := m.getWrittenFormat()
+		format := m.FormatGate.GetFormat()
 		if caller.MaxFormat < format {
 			// The caller may give up on its probe, and then still waits for a log replica.
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), recordLifetime)

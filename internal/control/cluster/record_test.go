@@ -32,7 +32,7 @@ func FuzzDecodeRecord(f *testing.F) {
 
 func TestRecordOfANewerVersionIsNotOverwritten(t *testing.T) {
 	store, key := memstore.New(), getRecordKey("n1")
-	created, err := register.Swap(t.Context(), store, key, register.Value{}, []byte(`{"version":6,"node":"n1"}`))
+	created, err := register.Swap(t.Context(), store, key, register.Value{}, []byte(`{"version":7,"node":"n1"}`))
 	require.NoError(t, err)
 
 	_, err = writeRecord(t.Context(), store, Record{Address: peer.Address{Node: "n1"}}, func(Record) error { return nil })
@@ -54,7 +54,7 @@ func TestRewrittenRecordKeepsUnknownFields(t *testing.T) {
 	value, err := register.Read(t.Context(), store, key)
 	require.NoError(t, err)
 	require.Equal(t,
-		`{"later":{"a":[18446744073709551615]},"max_format":5,"node":"n1","process_id":"p","registration_id":"r","stream_number":4,"url":"http://new","version":1}`,
+		`{"later":{"a":[18446744073709551615]},"max_format":6,"node":"n1","process_id":"p","registration_id":"r","stream_number":4,"url":"http://new","version":1}`,
 		string(value.Data))
 }
 

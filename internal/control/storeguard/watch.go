@@ -69,6 +69,8 @@ type Watch struct {
 	onRefusal atomic.Pointer[context.CancelCauseFunc]
 	// refusal is the result of the last conclusive check, or nil.
 	refusal atomic.Pointer[refusal]
+	// minFormat is the min_format that the record must have at least.
+	minFormat atomic.Int64
 
 	// mutex serializes the checks, so that refusal is never replaced by an older result.
 	mutex contextutil.Mutex
@@ -217,15 +219,25 @@ func (w *Watch) replaceAnchors(
 	return clusterrecord.Swap(ctx, w.options.Store, stored, next)
 }
 
-// addEntries makes the record list storeURL and nodes[0]. It adds the other nodes in the same swap,
+// RaiseMinFormat makes the record refuse each release that cannot read format. The node must have been admitted.
+func (w *Watch) RaiseMinFormat(ctx context.Context, format int) error {
+	w.minFormat.Store(int64(format))
+	if accepted := w.options.Binding.GetClusterRecord(); accepted != nil && accepted.MinFormat >= format {
+		return nil
+	}
+	return w.check(ctx, applicant{storeURL: w.options.StoreURL, hasJoined: true}, nil, nil)
+}
+
+// addEntries makes the record have w.minFormat, storeURL and nodes[0]. It adds the other nodes in the same swap,
 // so that the nodes of a large cluster that start at once need only a few.
 func (w *Watch) addEntries(
 	ctx context.Context, stored clusterrecord.Stored, storeURL string, nodes []string,
 ) (clusterrecord.Stored, error) {
 	next := stored.Record
+	next.MinFormat = max(next.MinFormat, int(w.minFormat.Load()))
 	if !next.HasURL(storeURL) {
 		next.URLs = append(slices.Clone(next.URLs), storeURL)
-	} else if len(nodes) == 0 || slices.Contains(next.Nodes, nodes[0]) {
+	} else if next.MinFormat == stored.MinFormat && (len(nodes) == 0 || slices.Contains(next.Nodes, nodes[0])) {
 		return stored, nil
 	}
 	next.Nodes = slices.Concat(next.Nodes, nodes)

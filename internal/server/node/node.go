@@ -191,7 +191,7 @@ func newNode(
 		Secret:    settings.ClusterSecret,
 	}), self)
 	n.membership.OnPeerTime = n.clock.ObservePeer
-	n.upgrade.Membership = n.membership
+	n.upgrade.Membership, n.upgrade.RaiseMinFormat = n.membership, n.record.RaiseMinFormat
 	n.blockedLogs = acceptloss.NewBlockedLogs(lifetime, n.store)
 	n.placement, n.detector = placement.NewPolicy(n.membership), health.NewDetector(settings.NodeID, n.membership)
 	n.reassigner = failover.NewReassigner(n.store, n.membership, n.placement)
