@@ -14,19 +14,19 @@ import (
 
 var (
 	expectedFailurePattern = regexp.MustCompile(`knownbug\.ExpectFailure\([\w.]+, "(\w+)"`)
-	knownIssuePattern      = regexp.MustCompile(`(?m)^- \*\*(\w+)\.\*\* `)
+	knownIssuePattern      = regexp.MustCompile(`(?m)^- \*\*(\w+(?:, \w+)*)\.\*\* `)
 )
 
 func appendBugIDs(bugIDs []string, pattern *regexp.Regexp, text string) []string {
 	for _, match := range pattern.FindAllStringSubmatch(text, -1) {
-		bugIDs = append(bugIDs, match[1])
+		bugIDs = append(bugIDs, strings.Split(match[1], ", ")...)
 	}
 	slices.Sort(bugIDs)
 	return slices.Compact(bugIDs)
 }
 
 func TestKnownIssuesMatchTheExpectedFailures(t *testing.T) {
-	page, err := os.ReadFile("../../docs/known-issues.md")
+	page, err := os.ReadFile("../../README.md")
 	require.NoError(t, err)
 
 	var testedBugIDs []string
@@ -41,5 +41,5 @@ func TestKnownIssuesMatchTheExpectedFailures(t *testing.T) {
 		}))
 	}
 	require.ElementsMatch(t, appendBugIDs(nil, knownIssuePattern, string(page)), testedBugIDs,
-		"list A is that of docs/known-issues.md, list B that of the calls of knownbug.ExpectFailure")
+		"list A is that of README.md, list B that of the calls of knownbug.ExpectFailure")
 }

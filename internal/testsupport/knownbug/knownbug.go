@@ -15,7 +15,7 @@ type Reporter interface {
 
 // ExpectFailure takes the result of the check that the open bug bugID breaks. The test passes only if
 // violation matches the regular expression symptom. It fails for any other error, and for nil, which
-// means that the bug is gone. docs/known-issues.md must have an entry for bugID.
+// means that the bug is gone. The known issues of README.md must have an entry for bugID.
 func ExpectFailure(t Reporter, bugID, symptom string, violation error) {
 	t.Helper()
 	if err := checkSymptom(symptom, violation); err != nil {
