@@ -59,14 +59,15 @@ func (s *Service) callNodes(
 }
 
 // readRemoteFrames returns the valid frames that node's copy of log supplies at offset, and whether node replied.
-func (s *Service) readRemoteFrames(ctx context.Context, node string, log protocol.LogID, offset uint64) ([]byte, bool) {
-	reply, replied := s.requestFrames(ctx, node, log, offset)
+// They have about byteCount bytes.
+func (s *Service) readRemoteFrames(ctx context.Context, node string, log protocol.LogID, offset uint64, byteCount int) ([]byte, bool) {
+	reply, replied := s.requestFrames(ctx, node, log, offset, byteCount)
 	return reply.Frames[:logfile.MeasureValidFrames(reply.Frames, offset)], replied
 }
 
 // requestFrames returns the KindFrames of node's copy of log at offset, and whether node replied.
-func (s *Service) requestFrames(ctx context.Context, node string, log protocol.LogID, offset uint64) (protocol.Message, bool) {
-	request := protocol.Message{Kind: protocol.KindRead, Log: log, Offset: offset}
+func (s *Service) requestFrames(ctx context.Context, node string, log protocol.LogID, offset uint64, byteCount int) (protocol.Message, bool) {
+	request := protocol.Message{Kind: protocol.KindRead, Log: log, Offset: offset, Synced: uint64(byteCount)}
 	replies, _ := s.callNodes(ctx, []string{node}, request, 2*protocol.SuspectTicks) // It fails only when ctx ends.
 	reply, replied := replies[node]
 	return reply, replied

@@ -126,7 +126,7 @@ func (l *Leader) readFromMembers(ctx context.Context, offset uint64, damage erro
 	offsets := l.CopyOffsets()
 	for _, member := range l.Stats().Replicas {
 		if offsets[member] > offset {
-			if frames, _ := l.service.readRemoteFrames(ctx, member, l.log, offset); len(frames) > 0 {
+			if frames, _ := l.service.readRemoteFrames(ctx, member, l.log, offset, batchBytes); len(frames) > 0 {
 				slog.Warn("a member supplied frames that are damaged in the node's log", "member", member, "error", damage)
 				return frames, nil
 			}

@@ -191,7 +191,7 @@ func readHeldEntries(read func(offset uint64) (protocol.Message, error)) nodelog
 // readRemoteEntries is readHeldEntries for the copy of source.
 func (s *Service) readRemoteEntries(ctx context.Context, log protocol.LogID, source protocol.CopyReport) nodelog.Entries {
 	return readHeldEntries(func(offset uint64) (protocol.Message, error) {
-		reply, replied := s.requestFrames(ctx, source.Node, log, offset)
+		reply, replied := s.requestFrames(ctx, source.Node, log, offset, batchBytes)
 		if !replied {
 			return reply, fmt.Errorf("node %s did not answer a read of %s at offset %d", source.Node, log, offset)
 		}

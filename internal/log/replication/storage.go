@@ -231,7 +231,7 @@ func answerRead(request protocol.Message, file *logfile.Log) []protocol.Message 
 		reply.Start = file.Start()
 	} else if file != nil {
 		var err error
-		if reply.Frames, err = file.ReadFrames(request.Offset, batchBytes); err != nil {
+		if reply.Frames, err = file.ReadFrames(request.Offset, int(min(cmp.Or(request.Synced, batchBytes), batchBytes))); err != nil {
 			slog.Warn("reading a log copy for recovery failed", "log", request.Log, "error", err)
 		}
 		if logfile.IsTemporary(err) {

@@ -34,19 +34,24 @@ func (r *tailReader) bindCopies(ctx context.Context, copies []protocol.CopyRepor
 	r.sources = copies
 	r.preferSource(r.service.options.NodeID)
 	return func(from, to uint64) nodelog.Entries {
-		return nodelog.ReadEntries(func(offset uint64, _ int) ([]byte, error) { return r.readFrames(ctx, offset) }, from, to)
+		return nodelog.ReadEntries(func(offset uint64, byteCount int) ([]byte, error) {
+			return r.readFrames(ctx, offset, byteCount)
+		}, from, to)
 	}
 }
 
+// preferSource makes node the first source after this node's own copy, from which a read costs no round trip.
 func (r *tailReader) preferSource(node string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if index := slices.IndexFunc(r.sources, func(source protocol.CopyReport) bool { return source.Node == node }); index > 0 {
-		r.sources = slices.Concat(r.sources[index:], r.sources[:index])
+	for _, preferred := range []string{node, r.service.options.NodeID} {
+		if index := slices.IndexFunc(r.sources, func(source protocol.CopyReport) bool { return source.Node == preferred }); index > 0 {
+			r.sources = slices.Concat(r.sources[index:index+1], r.sources[:index], r.sources[index+1:])
+		}
 	}
 }
 
-func (r *tailReader) readFrames(ctx context.Context, offset uint64) ([]byte, error) {
+func (r *tailReader) readFrames(ctx context.Context, offset uint64, byteCount int) ([]byte, error) {
 	r.mutex.Lock()
 	sources := r.sources
 	r.mutex.Unlock()
@@ -56,7 +61,7 @@ func (r *tailReader) readFrames(ctx context.Context, offset uint64) ([]byte, err
 		if offset >= source.End {
 			continue
 		}
-		frames, replied := r.service.readRemoteFrames(ctx, source.Node, r.log, offset)
+		frames, replied := r.service.readRemoteFrames(ctx, source.Node, r.log, offset, byteCount)
 		if len(frames) > 0 {
 			r.preferSource(source.Node)
 			return frames, nil

@@ -129,6 +129,7 @@ func (b *batcher) addPart(queue *tenantQueue, entry *nodelog.Entry) {
 	}
 	open := queue.open
 	open.nextPart++
+	open.extents.addRange(entry.Offset, entry.End)
 	if b.reservePart(queue, open, &entry.Record); !open.isBulk {
 		open.parts = append(open.parts, cloneRecord(entry.Record))
 	}
@@ -148,6 +149,10 @@ func (b *batcher) addFinalPart(queue *tenantQueue, entry *nodelog.Entry) {
 	piece := queue.addTransaction(open.offset, entry, !open.isBulk)
 	if open.isBulk {
 		piece.upload = open.upload
+		for from, to := range open.extents.listRanges() {
+			piece.extents.addRange(from, to)
+		}
+		piece.extents.addRange(entry.Offset, entry.End)
 		return
 	}
 	for _, part := range open.parts {
@@ -163,7 +168,7 @@ func (b *batcher) abortTransaction(queue *tenantQueue) {
 	}
 	b.addInlineBytes(queue, -queue.open.inlineBytes)
 	queue.open = nil
-	// The log range of an item must not include void parts.
+	// The extents of an item must not include void parts.
 	queue.closeLastItem()
 }
 

@@ -69,11 +69,14 @@ func readRange(read func(from, to uint64) nodelog.Entries, from, to uint64) node
 
 // readRecords yields the transactions of a piece that needs an upload.
 func (i *item) readRecords(read func(from, to uint64) nodelog.Entries) chain.Records {
-	tenant, entries := i.event.Tenant, readRange(read, i.from, i.to)
+	tenant, ranges := i.event.Tenant, i.extents.listRanges()
 	return func(yield func(chain.Record, error) bool) {
-		for entry, err := range entries {
-			if (err != nil || entry.Tenant == tenant && entry.Kind == nodelog.KindRecord) && !yield(entry.Record, err) {
-				return
+		for from, to := range ranges {
+			for entry, err := range readRange(read, from, to) {
+				isRecord := entry.Tenant == tenant && entry.Kind == nodelog.KindRecord
+				if (err != nil || isRecord) && (!yield(entry.Record, err) || err != nil) {
+					return
+				}
 			}
 		}
 	}

@@ -28,10 +28,11 @@ type tenantQueue struct {
 	inlineBytes int
 }
 
-// item is a future event. The records of a piece are in encoder, or else in the log range.
+// item is a future event. The records of a piece are in encoder, or else in the log at extents.
 type item struct {
 	event     pack.Event
-	from, to  uint64
+	from      uint64
+	extents   extentList
 	firstTime chain.Time
 
 	encoder     *segment.InlineEncoder
@@ -44,6 +45,7 @@ type item struct {
 // openTransaction is a transaction of which some parts are scanned.
 type openTransaction struct {
 	offset   uint64
+	extents  extentList
 	nextPart uint32
 	// parts holds copies of the parts unless isBulk.
 	parts       []chain.Record
@@ -118,7 +120,7 @@ func (q *tenantQueue) addTransaction(offset uint64, final *nodelog.Entry, inline
 		}
 	}
 	q.head, q.hasCommits = final.Record.Position, true
-	piece.event.Head, piece.to = q.head, final.End
+	piece.event.Head = q.head
 	return piece
 }
 

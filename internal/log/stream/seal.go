@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
@@ -283,21 +285,35 @@ func (s sealer) scanTail(
 	return tail, ctx.Err()
 }
 
+// A seal's uploads share maxSealUploadBytes of memory. Each counts with the size of its piece, within the
+// other two limits, so that maxRangeUploads large ones run at once, or 64 small ones, which mostly wait.
+const (
+	maxSealUploadBytes = maxRangeUploads * maxUploadWeight
+	minUploadWeight    = maxSealUploadBytes / 64
+	maxUploadWeight    = 32 << 20
+)
+
 func (s sealer) uploadSegments(ctx context.Context, tail *batcher, keyPrefix string) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxRangeUploads)
+	limit := semaphore.NewWeighted(maxSealUploadBytes)
 	for tenant, queue := range tail.active {
 		for _, piece := range queue.items {
-			if piece.needsUpload() {
-				piece.upload = &upload{}
-				group.Go(func() error {
-					// Every tenant of the stream waits for this upload.
-					options := segmentstore.UploadOptions{ObjectSize: segmentstore.ChooseFastestObjectSize(piece.to - piece.from), KeyPrefix: keyPrefix}
-					ref, err := uploadSegment(ctx, s.store, tenant, piece.readRecords(s.read), options)
-					piece.upload.result.Store(ref)
-					return err
-				})
+			if !piece.needsUpload() {
+				continue
 			}
+			weight := int64(min(max(piece.extents.byteCount, minUploadWeight), maxUploadWeight))
+			if err := limit.Acquire(ctx, weight); err != nil {
+				return cmp.Or(group.Wait(), err)
+			}
+			piece.upload = &upload{}
+			group.Go(func() error {
+				defer limit.Release(weight)
+				// Every tenant of the stream waits for this upload.
+				options := segmentstore.UploadOptions{ObjectSize: segmentstore.ChooseFastestObjectSize(piece.extents.byteCount), KeyPrefix: keyPrefix}
+				ref, err := uploadSegment(ctx, s.store, tenant, piece.readRecords(s.read), options)
+				piece.upload.result.Store(ref)
+				return err
+			})
 		}
 	}
 	return group.Wait()

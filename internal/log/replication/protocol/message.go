@@ -76,6 +76,7 @@ type Message struct {
 	Offset uint64
 	// Synced is the end of the copy's fsynced frames. In KindAppend it is the number
 	// of bytes below Start that the copy should keep, since their pieces are not compacted.
+	// In KindRead it is the number of bytes that the sender needs, or zero. The reply may have more or fewer.
 	Synced uint64
 	Proofs Proofs
 	// Time, in KindAppend, KindStatus and the reply to KindFence, is the time of the sender, or zero.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
@@ -25,6 +26,9 @@ type frame struct {
 
 // Log is the log of one epoch. Entries are durable at once unless SetSyncPaused says otherwise.
 type Log struct {
+	// ReadByteCount is the size of all entries that ReadEntries has yielded.
+	ReadByteCount atomic.Uint64
+
 	mutex                              sync.Mutex
 	frames                             []frame
 	end, durableOffset, releasedOffset uint64
@@ -161,6 +165,7 @@ func (l *Log) ReadEntries(from, to uint64) nodelog.Entries {
 			buffer = append(buffer[:0], current.payload...)
 			err := nodelog.DecodeEntry(buffer, &entry)
 			entry.Offset, entry.End = current.offset, current.offset+uint64(len(buffer))
+			l.ReadByteCount.Add(entry.End - entry.Offset)
 			if !yield(entry, err) || err != nil {
 				return
 			}
