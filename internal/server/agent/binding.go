@@ -61,7 +61,7 @@ func readJSON(files vfs.FS, path string, value any) error {
 		return err
 	}
 	if err = json.Unmarshal(content, value); err != nil {
-		return fmt.Errorf("%s is damaged; remove its directory, which starts a resync: %w", path, err)
+		return fmt.Errorf("%s is damaged; if the agent has created it, remove it, which starts a resync: %w", path, err)
 	}
 	return nil
 }

@@ -125,7 +125,7 @@ func (f *follower) run(ctx context.Context) error {
 		attemptTime := time.Now()
 		err := f.followFile(ctx)
 		if errors.Is(err, errCutOver) {
-			err = errors.Join(err, f.agent.options.FS.RemoveAll(f.directory))
+			err = errors.Join(err, f.removeSpoolFiles())
 		}
 		if time.Since(attemptTime) > maxRefusalRetryDelay {
 			retries.Reset()
@@ -137,7 +137,7 @@ func (f *follower) run(ctx context.Context) error {
 		case errors.Is(err, errRemoved) && !f.endsOnRefusal:
 			return f.removeSpool()
 		case f.endsOnRefusal && f.hasStaleBinding(err):
-			if err = f.agent.options.FS.RemoveAll(f.directory); err != nil {
+			if err = f.removeSpoolFiles(); err != nil {
 				return err
 			}
 		case f.endsOnRefusal && (isRefusal(err) || errors.Is(err, errRemoved) || errors.Is(err, fs.ErrPermission)):
@@ -171,7 +171,7 @@ func (f *follower) removeSpool() error {
 	if f.getBinding().FenceAttempt != "" {
 		return nil
 	}
-	return f.agent.options.FS.RemoveAll(f.directory)
+	return f.removeSpoolFiles()
 }
 
 func (f *follower) isFileAbsent() bool {
@@ -183,9 +183,12 @@ func (f *follower) isFileAbsent() bool {
 func (f *follower) followFile(ctx context.Context) (err error) {
 	files := f.agent.options.FS
 	var stored binding
-	if err = readJSON(files, filepath.Join(f.directory, bindingName), &stored); errors.Is(err, fs.ErrNotExist) {
+	if err = readJSON(files, filepath.Join(f.directory, bindingName), &stored); errors.Is(err, fs.ErrNotExist) || err == nil && stored.Path == "" {
 		// A file that is refused gets no spool.
 		if _, _, err = f.inspectFile(ctx); err == nil {
+			err = f.checkSpoolDirectoryUnused()
+		}
+		if err == nil {
 			err = vfs.CreateDirectory(files, f.directory)
 		}
 	}
@@ -196,7 +199,7 @@ func (f *follower) followFile(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	f.hashes.path = filepath.Join(f.directory, "page-hashes")
+	f.hashes.path = filepath.Join(f.directory, pageHashesName)
 	f.updateStatus(func() { f.binding, f.spool = stored, opened })
 	defer func() {
 		f.updateStatus(func() { f.spool, f.isConnected, f.captureProblem, f.uploadProblem = nil, false, "", "" })
@@ -237,7 +240,7 @@ func (f *follower) explainSessionEnd(err error) error {
 	case errors.Is(err, errCutOver) && !f.isFenced():
 		return failure.Errorf(failure.TenantExists, "tenant %s was cut over, and this file is not its read-only source; rename the file", f.name)
 	case code == failure.SourceFenced || code == failure.TenantNotFound:
-		return fmt.Errorf("%w; to follow the file anew, stop the agent and remove %s", err, f.directory)
+		return fmt.Errorf("%w; to follow the file anew, stop the agent and remove %s", err, f.describeSpoolFiles())
 	}
 	return err
 }

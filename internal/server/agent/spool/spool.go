@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -89,14 +90,12 @@ func Open(files vfs.FS, directory string, budget *Budget) (*Spool, error) {
 	if err != nil {
 		return nil, err
 	}
+	names = slices.DeleteFunc(names, func(entry fs.DirEntry) bool { return !IsSegmentName(entry.Name()) })
 	for index, name := range names {
-		text, isSegment := strings.CutSuffix(name.Name(), segmentSuffix)
-		if number, err := strconv.ParseUint(text, 16, 64); isSegment && err == nil {
-			isLast := index+1 == len(names) || !strings.HasSuffix(names[index+1].Name(), segmentSuffix)
-			if err := s.loadSegment(number, isLast); err != nil {
-				s.Close()
-				return nil, err
-			}
+		number, _ := parseSegmentName(name.Name())
+		if err := s.loadSegment(number, index+1 == len(names)); err != nil {
+			s.Close()
+			return nil, err
 		}
 	}
 	s.flushedState = s.state
@@ -150,7 +149,20 @@ func (s *Spool) Close() {
 }
 
 func (s *Spool) getPath(number uint64) string {
-	return filepath.Join(s.directory, fmt.Sprintf("%016x%s", number, segmentSuffix))
+	return filepath.Join(s.directory, formatSegmentName(number))
+}
+
+func formatSegmentName(number uint64) string { return fmt.Sprintf("%016x%s", number, segmentSuffix) }
+
+func parseSegmentName(name string) (number uint64, isSegment bool) {
+	number, err := strconv.ParseUint(strings.TrimSuffix(name, segmentSuffix), 16, 64)
+	return number, err == nil && name == formatSegmentName(number)
+}
+
+// IsSegmentName reports whether a Spool can create a file with name.
+func IsSegmentName(name string) bool {
+	_, isSegment := parseSegmentName(name)
+	return isSegment
 }
 
 func (s *Spool) getLast() *segment { return s.segments[len(s.segments)-1] }
