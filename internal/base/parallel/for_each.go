@@ -11,7 +11,8 @@ func ForEach[T any](ctx context.Context, values []T, concurrency int, work func(
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(concurrency)
 	for _, value := range values {
-		group.Go(func() error {
+		group.Go(func() (err error) {
+			defer RecoverPanic(&err)
 			if err := ctx.Err(); err != nil {
 				return err
 			}

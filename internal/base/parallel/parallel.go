@@ -81,6 +81,7 @@ func Map[In, Out any](ctx context.Context, inputs iter.Seq2[In, error], window W
 			queue, queueWeight = append(queue, next), queueWeight+next.weight
 			running.Go(func() {
 				defer close(next.done)
+				defer RecoverPanic(&next.err)
 				next.output, next.err = transform(ctx, input)
 			})
 		}

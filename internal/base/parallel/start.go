@@ -7,6 +7,7 @@ func Start[Result any](call func() (Result, error)) func() (Result, error) {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
+		defer RecoverPanic(&err)
 		result, err = call()
 	}()
 	return func() (Result, error) {

@@ -10,6 +10,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/base/progress"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/server/gateway"
@@ -102,11 +103,16 @@ func (r *Runner) startOperation(c *gateway.Call, work Func) (*operation, error) 
 	end := r.gateway.Running.AddOperation()
 	go func() {
 		defer end()
-		result, publicError := r.encodeOutcome(work(progress.WithFunc(r.gateway.Lifetime, started.setProgress)))
+		result, publicError := r.encodeOutcome(runRecovering(progress.WithFunc(r.gateway.Lifetime, started.setProgress), work))
 		reserved.Release()
 		r.operations.finishOperation(started, result, publicError)
 	}()
 	return started, nil
+}
+
+func runRecovering(ctx context.Context, work Func) (_ any, err error) {
+	defer parallel.RecoverPanic(&err)
+	return work(ctx)
 }
 
 func (r *Runner) encodeOutcome(result any, err error) (encoded json.RawMessage, _ *failure.Error) {

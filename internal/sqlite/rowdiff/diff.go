@@ -95,11 +95,17 @@ func Open(ctx context.Context, from, to chain.PageSource, options Options) (_ *D
 	loads, loadContext := errgroup.WithContext(ctx)
 	for side, source := range [sideCount]chain.PageSource{from, to} {
 		d.states[side] = newState(source, options)
-		loads.Go(func() error { return d.states[side].loadSchema(loadContext, schemas) })
+		loads.Go(func() (err error) {
+			defer parallel.RecoverPanic(&err)
+			return d.states[side].loadSchema(loadContext, schemas)
+		})
 	}
 	candidates := d.collectCandidates()
 	if candidates != nil {
-		loads.Go(func() error { return d.prefetchCandidates(loadContext, candidates) })
+		loads.Go(func() (err error) {
+			defer parallel.RecoverPanic(&err)
+			return d.prefetchCandidates(loadContext, candidates)
+		})
 	}
 	if err := loads.Wait(); err != nil {
 		return nil, err

@@ -57,6 +57,7 @@ func (d *Diff) readImages(ctx context.Context, numbers []uint32) (images [sideCo
 	reads, ctx := errgroup.WithContext(ctx)
 	for side, current := range d.states {
 		reads.Go(func() (err error) {
+			defer parallel.RecoverPanic(&err)
 			images[side], err = current.readPages(ctx, slices.DeleteFunc(slices.Clone(numbers), func(number uint32) bool {
 				return !current.hasPage(number)
 			}))

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/format/btree"
 )
@@ -147,6 +148,7 @@ func (m *merger) readAhead(ctx context.Context) error {
 			}
 		}
 		reads.Go(func() (err error) {
+			defer parallel.RecoverPanic(&err)
 			images[side], err = m.frontiers[side].state.readPages(readContext, numbers)
 			return err
 		})

@@ -10,6 +10,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/btree"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
+	"bilberry.dev/bilberry/internal/sqlite/sqlscript"
 )
 
 // Object is a row of sqlite_schema.
@@ -111,6 +112,16 @@ func (s *state) findDefinition(name string) string {
 	return ""
 }
 
+// findShadowOwner returns the virtual table that stores its data in a table that SQLite reports as a shadow table, or "".
+func (s *state) findShadowOwner(name string) string {
+	separator := strings.LastIndexByte(name, '_')
+	owner := sqlscript.ParseVirtualTable(s.findDefinition(name[:separator]))
+	if owner != nil && owner.Module == "fts5" && !slices.Contains(owner.ListShadowSuffixes(), chain.FoldName(name[separator+1:])) {
+		return ""
+	}
+	return name[:separator]
+}
+
 func (s *state) readTables(query queryFunc, defaults *defaultEvaluator) error {
 	rows, err := query("SELECT type, name, tbl_name, sql, rootpage FROM main.sqlite_schema ORDER BY rowid")
 	if err != nil {
@@ -139,7 +150,7 @@ func (s *state) readTables(query queryFunc, defaults *defaultEvaluator) error {
 		}
 		table := &Table{Name: object.Name, SQL: object.SQL, rootPage: object.rootPage, HasRowID: row[4].Integer == 0}
 		if string(row[2].Bytes) == "shadow" {
-			table.VirtualTable = object.Name[:strings.LastIndexByte(object.Name, '_')]
+			table.VirtualTable = s.findShadowOwner(object.Name)
 		}
 		if err := table.readColumns(query, defaults, row[5].Integer != 0); err != nil {
 			return err

@@ -11,6 +11,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
+	"bilberry.dev/bilberry/internal/sqlite/sqlscript"
 )
 
 // script writes parts of one SQL transaction that changes the first state into the second. The parts depend only on the
@@ -68,12 +69,7 @@ func (s *script) writeStatement(parts ...string) {
 	s.text.WriteString(";\n")
 }
 
-func (s *script) writeDefinition(sql string) {
-	if strings.Contains(sql[strings.LastIndexByte(sql, '\n')+1:], "--") {
-		sql += "\n" // ends a comment
-	}
-	s.writeStatement(sql)
-}
+func (s *script) writeDefinition(sql string) { s.writeStatement(sqlscript.CloseDefinition(sql)) }
 
 func (s *script) formatValue(value engine.Value) string {
 	return formatLiteral(value, s.diff.states[toSide].header.Encoding)

@@ -2,9 +2,9 @@ package rowdiff
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -15,49 +15,17 @@ import (
 
 // A tenant and the sqlite3 shell refuse writes to shadow tables, so a script writes to their virtual table instead.
 
-type moduleKind int
-
-const (
-	unknownModule moduleKind = iota
-	// statelessModule has no shadow tables.
-	statelessModule
-	searchModule
-	externalSearchModule
-	// opaqueSearchModule is an FTS5 table whose rows SQL cannot reproduce: one without content, or with locales.
-	opaqueSearchModule
-	rangeModule
-)
-
-var (
-	modulePattern  = regexp.MustCompile(`^\W*(\w+)`)
-	contentPattern = regexp.MustCompile(`[(,]\s*content\s*=`)
-	opaquePattern  = regexp.MustCompile(`[(,]\s*(content\s*=\s*(''|"")?\s*[,)]|locale\s*=\W*1)`)
-	commentPattern = regexp.MustCompile(`(?s)/\*.*?\*/|--[^\n]*`)
-)
-
-func classifyModule(sql string) moduleKind {
-	clause, _ := sqlscript.CutAfterKeyword(sql, "using")
-	clause = commentPattern.ReplaceAllString(chain.FoldName(clause), " ")
-	switch match := modulePattern.FindStringSubmatch(clause); {
-	case match == nil:
-		return unknownModule
-	case match[1] == "fts5vocab":
-		return statelessModule
-	case match[1] == "rtree", match[1] == "rtree_i32":
-		return rangeModule
-	case match[1] != "fts5":
-		return unknownModule
-	case opaquePattern.MatchString(clause):
-		return opaqueSearchModule
-	case contentPattern.MatchString(clause):
-		return externalSearchModule
+// parseModule returns nil unless o is a virtual table.
+func (o Object) parseModule() *sqlscript.VirtualTable {
+	if !o.IsVirtualTable() {
+		return nil
 	}
-	return searchModule
+	return cmp.Or(sqlscript.ParseVirtualTable(o.SQL), &sqlscript.VirtualTable{})
 }
 
 // virtualTable is a virtual table of the second state.
 type virtualTable struct {
-	kind       moduleKind
+	storage    sqlscript.Storage
 	quotedName string
 	// columns has the quoted names of the columns that are not hidden.
 	columns []string
@@ -86,14 +54,14 @@ func (s *script) hasChangedIndex(ctx context.Context, name string) (bool, error)
 func (s *script) checkVirtualTables(ctx context.Context) error {
 	for side, current := range s.diff.states {
 		for _, object := range current.objects {
-			if !object.IsVirtualTable() {
+			module := object.parseModule()
+			if module == nil {
 				continue
 			}
-			kind := classifyModule(object.SQL)
-			if kind == unknownModule && s.isReplaced(object) {
+			if module.GetStorage() == sqlscript.UnknownStorage && s.isReplaced(object) {
 				return newScriptError("virtual table %q has a module that a tenant lacks; select another table", object.Name)
 			}
-			if kind != opaqueSearchModule || side == fromSide {
+			if module.GetStorage() != sqlscript.ContentlessText && !module.HasFlag("locale") || side == fromSide {
 				continue
 			}
 			if isChanged, err := s.hasChangedIndex(ctx, object.Name); err != nil {
@@ -108,7 +76,7 @@ func (s *script) checkVirtualTables(ctx context.Context) error {
 
 func (s *script) writeRebuilds(ctx context.Context) error {
 	for _, object := range s.diff.states[toSide].objects {
-		if !object.IsVirtualTable() || classifyModule(object.SQL) != externalSearchModule {
+		if module := object.parseModule(); module == nil || module.GetStorage() != sqlscript.ExternalText {
 			continue
 		}
 		if isChanged, err := s.hasChangedIndex(ctx, object.Name); err != nil {
@@ -125,7 +93,7 @@ func (s *script) describeVirtualTable(ctx context.Context, name string) (*virtua
 		return s.virtualTables[name], nil
 	}
 	to := s.diff.states[toSide]
-	table := &virtualTable{kind: classifyModule(to.findDefinition(name)), quotedName: QuoteIdentifier(name)}
+	table := &virtualTable{storage: Object{Type: "table", SQL: to.findDefinition(name)}.parseModule().GetStorage(), quotedName: QuoteIdentifier(name)}
 	rows, err := to.queryRows(ctx, "PRAGMA main.table_info("+table.quotedName+")")
 	for _, row := range rows {
 		table.columns = append(table.columns, QuoteIdentifier(string(row[1].Bytes)))
@@ -143,9 +111,9 @@ func (s *script) writeShadowChange(ctx context.Context, change *Change) error {
 	switch suffix := chain.FoldName(shadow.Name[len(shadow.VirtualTable)+1:]); {
 	case suffix == "config" && change.After != nil && string(change.After[0].Bytes) != "version":
 		s.writeStatement("INSERT INTO ", table.quotedName, "(", table.quotedName, ", rank) VALUES ", s.formatRow(change.After))
-	case suffix == "content" && table.kind == searchModule && change.After != nil:
+	case suffix == "content" && table.storage == sqlscript.StoredText && change.After != nil:
 		s.writeStatement("REPLACE INTO ", table.quotedName, "(rowid, ", strings.Join(table.columns, ", "), ") VALUES ", s.formatRow(change.After))
-	case suffix == "content" && table.kind == searchModule:
+	case suffix == "content" && table.storage == sqlscript.StoredText:
 		s.writeStatement("DELETE FROM ", table.quotedName, " WHERE rowid = ", s.formatValue(change.Key[0]))
 	case suffix == "rowid" && change.After == nil:
 		s.writeStatement("DELETE FROM ", table.quotedName, " WHERE ", table.columns[0], " = ", s.formatValue(change.Key[0]))

@@ -19,13 +19,19 @@ func (t Token) Is(words ...string) bool {
 }
 
 // Name returns the token in lower case, without its quotes.
-func (t Token) Name() string {
+func (t Token) Name() string { return strings.ToLower(t.Unquote()) }
+
+// IsName reports whether the token is name, ignoring its case and its quotes.
+func (t Token) IsName(name string) bool { return strings.EqualFold(t.Unquote(), name) }
+
+// Unquote returns the token without its quotes.
+func (t Token) Unquote() string {
 	name := string(t)
 	if len(name) >= 2 && strings.ContainsAny(name[:1], "'\"`[") {
 		quote := name[len(name)-1:]
 		name = strings.ReplaceAll(name[1:len(name)-1], quote+quote, quote)
 	}
-	return strings.ToLower(name)
+	return name
 }
 
 // ScanTokens yields the tokens of sql, without white space and comments.

@@ -12,6 +12,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/progress"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 	"bilberry.dev/bilberry/internal/sqlite/rowdiff"
+	"bilberry.dev/bilberry/internal/sqlite/sqlscript"
 )
 
 // tableRestore is one call of RestoreTable.
@@ -87,7 +88,7 @@ func (r *tableRestore) selectSource() {
 	case index == nil:
 	case index.name != source.name:
 		r.refuse("table %.100q is a part of the virtual table %.100q; restore that", source.name, index.name)
-	case index.kind == unknownModule:
+	case index.kind == sqlscript.UnknownStorage:
 		r.refuse("the virtual table %.100q is neither an FTS5 nor an R-tree table", source.name)
 	}
 }
@@ -115,10 +116,10 @@ func (r *tableRestore) makePlan(live schema) restorePlan {
 		r.refuse("table %.100q is a part of the virtual table %.100q; choose another new_name", r.target, owner.name)
 	case plan.replaced != nil && !r.request.Replace:
 		r.refuse("table %.100q exists; set replace to drop it, or new_name to keep it", r.target)
-	case owner != nil && len(owner.writers) > 0 && (r.sourceIndex == nil || r.sourceIndex.kind != externalText):
+	case owner != nil && len(owner.writers) > 0 && (r.sourceIndex == nil || r.sourceIndex.kind != sqlscript.ExternalText):
 		r.refuse("the triggers of table %.100q maintain %.100q, which would no longer match it; restore that table, or set new_name",
 			owner.writers[0].table, owner.name)
-	case r.sourceIndex != nil && r.sourceIndex.kind == externalText && !r.sourceIndex.isRebuildable(r.past.schema):
+	case r.sourceIndex != nil && r.sourceIndex.kind == sqlscript.ExternalText && !r.sourceIndex.isRebuildable(r.past.schema):
 		r.refuse("the search index %.100q holds only some rows of table %.100q, which may have changed; restore that table",
 			r.source.name, r.sourceIndex.content)
 	}
@@ -145,7 +146,7 @@ func (r *tableRestore) makePlan(live schema) restorePlan {
 func (r *tableRestore) planPastIndex(plan *restorePlan, past, current *searchIndex) {
 	isUnchanged := current != nil && current.sql == past.sql
 	isOnlySource := past.isWrittenOnlyBy(r.source.name) && (current == nil || current.isWrittenOnlyBy(r.source.name)) &&
-		(past.kind != externalText || isSameName(past.content, r.source.name)) && past.kind != unknownModule
+		(past.kind != sqlscript.ExternalText || isSameName(past.content, r.source.name)) && past.kind != sqlscript.UnknownStorage
 	switch isNameFree := plan.live.findObject(past.name, kindTable, kindView, kindIndex) == nil; {
 	case isOnlySource && (isUnchanged || isNameFree):
 		plan.copiedIndexes = append(plan.copiedIndexes, past)
@@ -285,18 +286,18 @@ func (r *tableRestore) writeTable(plan restorePlan, attached schema) {
 	sequence := max(r.past.readSequence(r.source.name), r.readSequence(r.target))
 	r.setError(r.past.err)
 	if r.reportPlan(plan); plan.replaced != nil {
-		r.execute("DROP TABLE main." + quote(r.target))
+		r.dropTable(plan.live, r.target)
 	}
 	if r.sourceIndex != nil {
 		r.writeSearchIndex(r.sourceIndex, r.target)
-		if r.sourceIndex.kind == externalText {
+		if r.sourceIndex.kind == sqlscript.ExternalText {
 			r.rebuildSearchIndex(r.target)
 		}
 	} else {
 		r.writeOrdinaryTable(plan, attached, sequence)
 	}
 	for _, index := range plan.copiedIndexes {
-		r.execute("DROP TABLE IF EXISTS main." + quote(index.name))
+		r.dropTable(plan.live, index.name)
 		r.writeSearchIndex(index, index.name)
 	}
 	for _, name := range plan.rebuiltIndexes {
@@ -308,10 +309,21 @@ func (r *tableRestore) writeTable(plan restorePlan, attached schema) {
 	}
 }
 
+// dropTable drops a table of live if it exists. SQLite leaves the content table of a contentless FTS5 table behind.
+func (s *session) dropTable(live schema, name string) {
+	names := []string{name}
+	if index := findSearchIndex(live.listSearchIndexes(), name); index != nil {
+		names = append(names, index.shadows...)
+	}
+	for _, dropped := range names {
+		s.execute("DROP TABLE IF EXISTS main." + quote(dropped))
+	}
+}
+
 // countRows avoids a scan of an FTS5 table, which may be unable to list its rows or to read its content.
 func (s *session) countRows(name string) int64 {
 	objects := s.readSchema("main")
-	if index := findSearchIndex(objects.listSearchIndexes(), name); index != nil && index.kind != spatialIndex && index.kind != storedText {
+	if index := findSearchIndex(objects.listSearchIndexes(), name); index != nil && index.kind != sqlscript.SpatialIndex && index.kind != sqlscript.StoredText {
 		if name += "_docsize"; objects.findObject(name, kindTable) == nil {
 			return 0
 		}

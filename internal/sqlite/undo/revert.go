@@ -12,6 +12,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/progress"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 	"bilberry.dev/bilberry/internal/sqlite/rowdiff"
+	"bilberry.dev/bilberry/internal/sqlite/sqlscript"
 )
 
 // Commits is the range of commits to revert. The caller owns its states.
@@ -242,11 +243,11 @@ func (r *revert) stageShadowTable(diff *rowdiff.Diff, pair *rowdiff.TablePair, i
 	case suffix == "_config":
 		r.refuse("the commits changed an option of the search index %.100q, and a revert undoes only row changes; "+
 			"use restore-table, or set table to revert the rows of another table", index.name)
-	case suffix == "_content" && index.kind == storedText && index.hasLocale:
+	case suffix == "_content" && index.kind == sqlscript.StoredText && index.hasLocale:
 		r.refuse("the rows of the search index %.100q have locales, which a revert cannot write; use restore-table", index.name)
-	case suffix == "_content" && index.kind == storedText:
+	case suffix == "_content" && index.kind == sqlscript.StoredText:
 		r.stageRows(diff, pair, index)
-	case index.kind == spatialIndex && isFirst:
+	case index.kind == sqlscript.SpatialIndex && isFirst:
 		r.stageSpatialRows(diff, index)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 	"bilberry.dev/bilberry/internal/sqlite/rowdiff"
+	"bilberry.dev/bilberry/internal/sqlite/sqlscript"
 )
 
 // The layout of a node of an R-tree: a header with the number of cells, and cells of an id and its coordinates.
@@ -22,7 +23,7 @@ const (
 // describeRows is describeTable for a table that is index, unless that is nil. The key of an R-tree is its first column.
 func (s *session) describeRows(name string, index *searchIndex) *table {
 	described := s.describeTable(name)
-	if index != nil && index.kind == spatialIndex && s.err == nil {
+	if index != nil && index.kind == sqlscript.SpatialIndex && s.err == nil {
 		described.key, described.hasHiddenRowID = []keyColumn{{described.columns[0].name, "BINARY"}}, false
 	}
 	return described
@@ -31,7 +32,7 @@ func (s *session) describeRows(name string, index *searchIndex) *table {
 // The shadow tables of an R-tree only show which ids may have changed, because rows move between
 // nodes, and a node does not say whether it is a leaf. SQLite then reads those ids from both states.
 
-func (t *stage) isSpatial() bool { return t.index != nil && t.index.kind == spatialIndex }
+func (t *stage) isSpatial() bool { return t.index != nil && t.index.kind == sqlscript.SpatialIndex }
 
 func (t *stage) getCandidateTable() string { return "temp." + t.getTemporaryName("candidates") }
 

@@ -26,9 +26,9 @@ type schemaObject struct{ kind, name, table, sql string }
 type schema []schemaObject
 
 func (s *session) readSchema(database string) (objects schema) {
-	s.visitRows("SELECT type, name, tbl_name, sql FROM "+database+`.sqlite_schema
+	s.visitRows("SELECT lower(type), name, tbl_name, sql FROM "+database+`.sqlite_schema
 		WHERE sql NOTNULL AND name NOT LIKE 'sqlite\_%' ESCAPE '\' ORDER BY rowid`, func(row []engine.Value) {
-		objects = append(objects, schemaObject{string(row[0].Bytes), string(row[1].Bytes), string(row[2].Bytes), string(row[3].Bytes)})
+		objects = append(objects, schemaObject{string(row[0].Bytes), string(row[1].Bytes), string(row[2].Bytes), sqlscript.CloseDefinition(string(row[3].Bytes))})
 	})
 	return objects
 }
@@ -57,22 +57,16 @@ func (s schema) listAttached(kind, table string) (attached schema) {
 	return attached
 }
 
-// buildCreation returns the statement that creates o as database.name. SQLite normalizes the text up to the name.
+// buildCreation returns the statement that creates o as database.name.
 func (o schemaObject) buildCreation(database, name string) string {
-	isName := false
-	for offset, token := range sqlscript.LocateTokens(o.sql) {
-		if isName {
-			return o.sql[:offset] + database + "." + quote(name) + o.sql[offset+len(token):]
-		}
-		isName = token.Is(o.kind)
-	}
-	return o.sql
+	before, _, after := sqlscript.CutName(o.sql)
+	return before + " " + database + "." + quote(name) + after
 }
 
-// qualify is buildCreation without a change of the text that SQLite stores.
+// qualify is buildCreation without a change of the name's text, which SQLite stores.
 func (o schemaObject) qualify(database string) string {
-	keyword := strings.ToUpper(o.kind) + " "
-	return strings.Replace(o.sql, keyword, keyword+database+".", 1)
+	before, name, after := sqlscript.CutName(o.sql)
+	return before + " " + database + "." + string(name) + after
 }
 
 // column is a column that can be written.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/sqlite/sqlscript"
 )
 
 // searchPlan says how a revert keeps each virtual table in line with the rows that it indexes.
@@ -37,7 +38,7 @@ func (r *revert) planSearchIndexes(live schema, indexes []*searchIndex) (plan se
 			}
 		}
 		isChanged := findSearchIndex(r.changedIndexes, index.name) != nil
-		hasOwnRows := index.kind == storedText || index.kind == spatialIndex
+		hasOwnRows := index.kind == sqlscript.StoredText || index.kind == sqlscript.SpatialIndex
 		switch {
 		case len(sources) == 0 && !isChanged && !hasUnmaintainedContent:
 		case hasOwnRows && (len(sources) == 0 || r.isFullyReverted(index, own, sources)):
@@ -82,7 +83,7 @@ func canReplayTriggers(index *searchIndex, sources []*stage) bool {
 			return false
 		}
 	}
-	return index.kind != unknownModule
+	return index.kind != sqlscript.UnknownStorage
 }
 
 func (p *searchPlan) addTriggers(index *searchIndex, sources []*stage) {

@@ -30,16 +30,16 @@ type sqlFragment struct {
 }
 
 func parseTrigger(object schemaObject) *trigger {
-	const headerTokenIndex = 3 // CREATE TRIGGER name
+	_, _, text := sqlscript.CutName(object.sql)
 	var offsets []int
 	var tokens []sqlscript.Token
-	for offset, token := range sqlscript.LocateTokens(object.sql) {
+	for offset, token := range sqlscript.LocateTokens(text) {
 		offsets, tokens = append(offsets, offset), append(tokens, token)
 	}
-	parsed, start, isInBody := &trigger{schemaObject: object}, headerTokenIndex, false
+	parsed, start, isInBody := &trigger{schemaObject: object}, 0, false
 	for position := start; position+1 < len(tokens); position++ {
 		token := tokens[position]
-		fragment := sqlFragment{object.sql[offsets[start]:offsets[position]], tokens[start:position]}
+		fragment := sqlFragment{text[offsets[start]:offsets[position]], tokens[start:position]}
 		switch {
 		case parsed.event == "" && token.Is(eventInsert, eventUpdate, eventDelete):
 			parsed.event = token.Name()
