@@ -29,6 +29,8 @@ const (
 	loadMargin = 2
 	// On a loaded node the margin is 1/loadMarginDivisor of the load.
 	loadMarginDivisor = 4
+	// busyProbeTimeout is how long a placement that has found no node waits for this node's answer to its own probe.
+	busyProbeTimeout = 10 * time.Second
 )
 
 // Members is what a Policy needs of cluster.Membership.
@@ -39,6 +41,8 @@ type Members interface {
 	IsKnownAbsent(node string) bool
 	ProbeSample(ctx context.Context, nodes []string) []cluster.Status
 	ShareProbes(ctx context.Context, nodes []string) []cluster.Status
+	Self() cluster.Record
+	SendProbe(ctx context.Context, node string, timeout time.Duration) (cluster.Status, error)
 }
 
 // Policy is safe for concurrent use.
@@ -98,6 +102,12 @@ func (p *Policy) chooseNode(ctx context.Context, candidates, excluded []string) 
 	}
 	if best != nil {
 		return best.Record, nil
+	}
+	// This node runs, so if it has missed its own probe, it was only busy.
+	if self := p.members.Self().Node; slices.Contains(candidates, self) && p.members.GetMember(self).ProbeErr != nil {
+		if status, err := p.members.SendProbe(ctx, self, busyProbeTimeout); err == nil && status.AcceptsTenants() {
+			return status.Record, nil
+		}
 	}
 	return cluster.Record{}, failure.Errorf(failure.Unavailable, "none of %d nodes accepts a tenant: each is down, starting, draining or out of space; see `bilberry node list`", len(candidates))
 }

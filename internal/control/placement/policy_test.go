@@ -55,3 +55,16 @@ func TestPlacementPrefersAHealthyNodeAndThenALowerLoad(t *testing.T) {
 	_, err := policy.PlaceTenant(t.Context(), excluded...)
 	require.Equal(t, failure.Unavailable, failure.CodeOf(err))
 }
+
+func TestPlacementAcceptsItsOwnNodeAfterALateAnswerToAProbe(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := clustertest.NewFleet()
+		membership := fleet.JoinNode(t)
+		_, err := NewPolicy(membership).PlaceTenant(t.Context()) // It completes the handshake.
+		require.NoError(t, err)
+		fleet.Latency.Store(int64(3 * cluster.ProbeTimeout))
+		record, err := NewPolicy(membership).PlaceTenant(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, membership.Self().Node, record.Node)
+	})
+}

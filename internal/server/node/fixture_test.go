@@ -19,7 +19,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
-	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/server/client"
 	"bilberry.dev/bilberry/internal/store/clusterrecord"
@@ -281,14 +280,7 @@ func (n *testNetwork) newCluster(site string, store testStore) (nodes []*testNod
 // createShop makes the tenant shop, with one row, on this node.
 func (n *testNode) createShop() {
 	t := n.network.t
-	var err error
-	// The placement refuses a node whose probe takes over a second, as on a busy machine.
-	n.network.waitUntil(func() error {
-		if _, err = n.admin.CreateTenant(t.Context(), "shop", adminapi.CreateRequest{}); failure.CodeOf(err) == failure.Unavailable {
-			return err
-		}
-		return nil
-	})
+	_, err := n.admin.CreateTenant(t.Context(), "shop", adminapi.CreateRequest{})
 	require.NoError(t, err)
 	_, err = n.admin.MoveTenant(t.Context(), "shop", n.settings.NodeID)
 	require.NoError(t, err)

@@ -8,7 +8,9 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync/atomic"
+	"time"
 
+	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/control/peer"
 	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
 )
@@ -22,6 +24,8 @@ type Network struct {
 	CallCount atomic.Int64
 	// IsPoweredOff leaves every request without a response.
 	IsPoweredOff atomic.Bool
+	// Latency is the time.Duration that each request waits.
+	Latency atomic.Int64
 }
 
 // NewNetwork returns a Network with an empty store and no node.
@@ -44,6 +48,9 @@ func (n *Network) RoundTrip(request *http.Request) (*http.Response, error) {
 	}
 	if n.IsPoweredOff.Load() {
 		<-request.Context().Done()
+		return nil, context.Cause(request.Context())
+	}
+	if latency := time.Duration(n.Latency.Load()); latency > 0 && !contextutil.Sleep(request.Context(), latency) {
 		return nil, context.Cause(request.Context())
 	}
 	recorder := httptest.NewRecorder()
