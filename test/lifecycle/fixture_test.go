@@ -25,6 +25,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -302,15 +303,14 @@ func (f *fixture) refuseUploads(parts ...string) {
 	require.NoError(f.t, f.Store.SetFaults(1, rules...))
 }
 
-// runAfterPut calls action once, after the next PUT of a key that ends with suffix and before its sender learns the result.
+// runAfterPut calls action once, after the next successful PUT of a key that ends with suffix and before its sender learns the result.
 func (f *fixture) runAfterPut(suffix string, action func(*cluster.Machine)) (hasRun *atomic.Bool) {
 	hasRun = new(atomic.Bool)
-	hook := storeHook(func(machine *cluster.Machine, method, key string) {
-		if method == "PUT" && strings.HasSuffix(key, suffix) && hasRun.CompareAndSwap(false, true) {
+	f.responseHook.Store(new(responseHook(func(machine *cluster.Machine, method, key string, status int) {
+		if method == "PUT" && status == http.StatusOK && strings.HasSuffix(key, suffix) && hasRun.CompareAndSwap(false, true) {
 			action(machine)
 		}
-	})
-	f.hook.Store(&hook)
+	})))
 	return hasRun
 }
 

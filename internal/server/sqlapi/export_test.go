@@ -1,6 +1,8 @@
 package sqlapi
 
 import (
+	"time"
+
 	"bilberry.dev/bilberry/internal/server/gateway"
 	"bilberry.dev/bilberry/internal/server/hrana"
 )
@@ -12,3 +14,5 @@ func (h *Handler) GetFailureLog() *hrana.FailureLog { return h.sqlServer.Failure
 func (h *Handler) SetFailureReportRate(perSecond, burst int) {
 	h.failureReports = gateway.NewRateTable[gateway.Scope](perSecond, burst)
 }
+
+func init() { streamTimeout = time.Hour }

@@ -3,6 +3,7 @@ package sqlapi
 
 import (
 	"context"
+	"time"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
@@ -24,6 +25,9 @@ type Tenant interface {
 	OpenPastSession(ctx context.Context, point chain.Point) (*engine.Session, error)
 }
 
+// streamTimeout is a variable so that tests do not depend on their speed. Zero selects the default of hrana.Options.
+var streamTimeout time.Duration
+
 // Handler serves the routes under /db/.
 type Handler struct {
 	gateway        *gateway.Gateway
@@ -43,7 +47,7 @@ func NewHandler(entry *gateway.Gateway) *Handler {
 	}
 	h.sqlServer = hrana.NewServer(hrana.Options{
 		NodeID: entry.Config.NodeID, RedeemAtIssuer: h.redeemBatonAtIssuer, Memory: entry.Resources.Memory,
-		UnusedBatons:   takeUnusedBatons(entry.FS, entry.Config.DataDir),
+		UnusedBatons: takeUnusedBatons(entry.FS, entry.Config.DataDir), StreamTimeout: streamTimeout,
 		QueryEntryNode: h.queryEntryNode, QueryFormerOwners: h.queryFormerOwners, BatonKeys: entry.Config.TokenKeys,
 	})
 	entry.RegisterMessageEndpoint(gateway.RouteToOwner(entry, h.serveMessage),

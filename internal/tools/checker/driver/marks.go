@@ -84,7 +84,9 @@ func (d *Driver) auditExpiringTenant(ctx context.Context) error {
 	err := d.WaitUntil(ctx, t.name, "the history before a mark expires", func() error {
 		event := d.getStatus(ctx, t)
 		// A mark of a lost txid may delay the expiry.
-		if status := event.Reply.Status; event.IsAcknowledged() && len(status.Lost) == 0 && !status.HasExpired(*points[0].Txid) {
+		status := event.Reply.Status
+		isLost := func(mark history.Point) bool { return status.Lost.Contains(*mark.Txid) }
+		if event.IsAcknowledged() && !slices.ContainsFunc(points, isLost) && !status.HasExpired(*points[0].Txid) {
 			return fmt.Errorf("restorable is %v, expected no txid through %d", status.Restorable, *points[0].Txid)
 		}
 		return getError(event)
