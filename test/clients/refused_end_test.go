@@ -1,17 +1,17 @@
 package clients_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/tools/devcluster"
 	"bilberry.dev/bilberry/internal/tools/devcluster/clustertest"
 )
 
-func TestGoDriverLosesNoWriteAfterARefusedRollbackOrCommit(t *testing.T) {
+func TestGoDriverLosesNoWriteAfterEndingATransactionAtTheRateLimit(t *testing.T) {
 	cluster, ctx := clustertest.Start(t, devcluster.Options{Settings: map[string]string{"tenant_request_rate": "1"}}), t.Context()
 	target := useWebSocket(createEndpoint(t, cluster, "shop", false))
 	writer, err := openSocket(t, target.url, target.writeToken)
@@ -35,8 +35,10 @@ func TestGoDriverLosesNoWriteAfterARefusedRollbackOrCommit(t *testing.T) {
 			for err == nil {
 				_, err = transaction.ExecContext(ctx, "SELECT 1")
 			}
-			if err = map[string]func() error{"ROLLBACK": transaction.Rollback, "COMMIT": transaction.Commit}[end](); err == nil {
-				return errors.New("the rate has recovered before " + end)
+			if end == "ROLLBACK" {
+				assert.NoError(t, transaction.Rollback())
+			} else {
+				assert.ErrorContains(t, transaction.Commit(), "rolled back instead of committed")
 			}
 			return nil
 		})

@@ -86,7 +86,7 @@ func NewTooLargeError(limit int64) error {
 
 // bufferBody reads the body into c.Body, so that the request can be routed more than once.
 func (g *Gateway) bufferBody(c *Call) error {
-	if c.Request.ContentLength == 0 || c.IsImport() {
+	if c.Request.ContentLength == 0 || c.IsImport() || c.bodyState == bodyRead {
 		return nil
 	}
 	if c.Identity.Admin || c.Identity.IsAgent() || c.FromPeer {

@@ -60,6 +60,8 @@ type Call struct {
 	// refusedPiece is what was read after body, if the memory for it was refused.
 	refusedPiece []byte
 	bodyState    bodyState
+	// isAdmittedAsEnd is set by Limits.AdmitTransactionEnd.
+	isAdmittedAsEnd bool
 	// isBodyConsumed is set once reading an import has begun, after which it cannot go to another node.
 	isBodyConsumed atomic.Bool
 	// MayTryOtherNode, if set, reports whether a refusal by the node at an address is no answer to the client yet.

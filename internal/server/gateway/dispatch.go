@@ -57,13 +57,15 @@ func (g *Gateway) serveCall(c *Call) error {
 	if inbound.ShouldClose(c.GetContext()) {
 		c.Writer.Header().Set("Connection", "close")
 	}
-	if err != nil {
-		return c.Endpoint.convertRefusal(c, err)
+	if err == nil {
+		defer releaseConnection()
 	}
-	defer releaseConnection()
 	defer g.Running.AddCall()()
 	defer c.releaseReservations()
-	if err := g.Limits.admitCall(c); err != nil {
+	if err == nil {
+		err = g.Limits.admitCall(c)
+	}
+	if err != nil && !g.Limits.AdmitTransactionEnd(c) {
 		return c.Endpoint.convertRefusal(c, err)
 	}
 	if err := g.bufferBody(c); err != nil {

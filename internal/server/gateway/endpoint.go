@@ -4,6 +4,7 @@ import (
 	"net/http"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/server/hrana"
 )
 
 // BodyKind is the request body that an endpoint accepts.
@@ -39,6 +40,8 @@ type Endpoint struct {
 	ForkRule ForkRule
 	Query    []string
 	Body     BodyKind
+	// SQLFormat is the format of a SQLRequestBody.
+	SQLFormat hrana.Format
 	// AllowsDeleted lets an administrator use the route on a deleted tenant.
 	AllowsDeleted bool
 	// AllowsID lets an administrator address the tenant as id:ID, which reaches one whose name was reused.

@@ -37,13 +37,15 @@ type Limits struct {
 	SQLRequests   *Limiter
 	AdminRequests *Limiter
 	Operations    *Limiter
-	resources     resource.Account
-	admission     *admissionQueue
-	scheduler     *timeslice.Scheduler
-	cpuShares     *lru.Cache[string, *timeslice.Group]
-	requestRate   int
-	sqlRates      *RateTable[sqlRateKey]
-	auditRates    *RateTable[auditRateKey]
+	// TransactionEnds counts the calls of AdmitTransactionEnd.
+	TransactionEnds *Limiter
+	resources       resource.Account
+	admission       *admissionQueue
+	scheduler       *timeslice.Scheduler
+	cpuShares       *lru.Cache[string, *timeslice.Group]
+	requestRate     int
+	sqlRates        *RateTable[sqlRateKey]
+	auditRates      *RateTable[auditRateKey]
 
 	waitingMutex sync.Mutex
 	// waitingCounts has the requests in admission by the name that they address, which for a fork is not their scope's.
@@ -67,17 +69,18 @@ func newLimits(settings config.Config, resources resource.Account, scheduler *ti
 	requests := newLimiter("concurrent SQL requests",
 		int64(settings.MaxRequests), int64(settings.MaxTenantRequests), isReadOnly)
 	return &Limits{
-		admission:     newAdmissionQueue(requests, resources),
-		scheduler:     scheduler,
-		cpuShares:     cpuShares,
-		SQLRequests:   requests,
-		AdminRequests: newLimiter("concurrent admin requests", MaxAdminRequests, maxTenantAdminRequests, isToken),
-		Operations:    newLimiter("concurrent operations", maxOperations, (maxOperations+1)/2, isToken),
-		resources:     resources,
-		requestRate:   settings.TenantRequestRate,
-		sqlRates:      NewRateTable[sqlRateKey](settings.TenantRequestRate, settings.TenantRequestRate),
-		auditRates:    NewRateTable[auditRateKey](auditedCallRate, auditedCallBurst),
-		waitingCounts: map[string]int{},
+		admission:       newAdmissionQueue(requests, resources),
+		scheduler:       scheduler,
+		cpuShares:       cpuShares,
+		SQLRequests:     requests,
+		AdminRequests:   newLimiter("concurrent admin requests", MaxAdminRequests, maxTenantAdminRequests, isToken),
+		Operations:      newLimiter("concurrent operations", maxOperations, (maxOperations+1)/2, isToken),
+		TransactionEnds: newLimiter("concurrent ends of transactions", maxTransactionEnds, MaxTenantTransactionEnds, isReadOnly),
+		resources:       resources,
+		requestRate:     settings.TenantRequestRate,
+		sqlRates:        NewRateTable[sqlRateKey](settings.TenantRequestRate, settings.TenantRequestRate),
+		auditRates:      NewRateTable[auditRateKey](auditedCallRate, auditedCallBurst),
+		waitingCounts:   map[string]int{},
 	}
 }
 

@@ -1,6 +1,7 @@
 package hrana
 
 import (
+	"math"
 	"sync"
 	"time"
 
@@ -17,6 +18,9 @@ const (
 	// maxUncheckedColumnBytes bounds a column's name and type that are written without a check of the limits.
 	maxUncheckedColumnBytes = 256
 )
+
+// noTxid stands for the txid of a result that has read no state. Such a result has no replication_index.
+const noTxid = chain.Txid(math.MaxUint64)
 
 var encoderPool = sync.Pool{New: func() any { return new(encoder) }}
 

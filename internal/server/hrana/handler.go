@@ -34,6 +34,8 @@ type requestHandler struct {
 	hasSeenAutocommit bool
 	// hasUnstartedTransaction is set if the body had a refusal, or ended with a failed BEGIN.
 	hasUnstartedTransaction bool
+	// hasLostBegin is set if the body is only a BEGIN, and its closed session would continue as a portable one.
+	hasLostBegin bool
 }
 
 // runBody runs body, encodes its results and confirms them.
@@ -43,7 +45,7 @@ func (h *requestHandler) runBody(ctx context.Context, body *requestBody) error {
 	h.hasUnstartedTransaction = h.refusal != nil || h.stream.session.HasUnstartedTransaction()
 	// A refused request without any effect fails as a whole, so that it can be
 	// repeated. Its results are discarded, which leaves nothing to confirm.
-	if h.refusal != nil && body.baton == "" && !h.stream.session.HasCommitted() {
+	if h.refusal != nil && (body.baton == "" && !h.stream.session.HasCommitted() || h.hasLostBegin) {
 		return h.refusal
 	}
 	if ownership := h.stream.ownership; body.message == nil && !h.stream.isClosed && ownership.GetConfirmedTxid() < ownership.GetStartTxid() {
@@ -110,7 +112,7 @@ func (h *requestHandler) runPipeline(ctx context.Context, body *requestBody) {
 		h.waitForCPU(ctx)
 		start := h.output.getLength()
 		h.wire.beginResponse(requests[index].kind)
-		if err := h.runRequest(ctx, &requests[index]); err != nil {
+		if err := h.runRequest(ctx, &requests[index]); err != nil && !h.deferRefusal(body, &requests[index], err) {
 			err = h.recordMemoryError(err)
 			h.recordRefusal(err)
 			h.output.truncate(start)

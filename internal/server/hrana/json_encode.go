@@ -221,6 +221,9 @@ func (e jsonEncoder) writeResult(result engine.Result, duration time.Duration) {
 }
 
 func (e jsonEncoder) writeReplicationIndex(txid chain.Txid) {
+	if txid == noTxid {
+		return
+	}
 	e.writeRaw(`,"replication_index":"`)
 	e.tail = strconv.AppendUint(e.tail, uint64(txid), 10)
 	e.writeRaw(`"`)

@@ -7,6 +7,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/resource"
+	"bilberry.dev/bilberry/internal/base/timeslice"
 )
 
 // The response to a Message has these headers, beside the body for the client.
@@ -82,6 +83,14 @@ func (m *Message) Encode() []byte {
 
 // ServeForwardedMessage is ServeMessage for a result of Message.Encode.
 func (s *Server) ServeForwardedMessage(ctx context.Context, writer http.ResponseWriter, data []byte, target Target) error {
+	message, err := decodeForwardedMessage(data, target.Memory, target.Decoding)
+	if err != nil {
+		return err
+	}
+	return s.ServeMessage(ctx, writer, message, target)
+}
+
+func decodeForwardedMessage(data []byte, memory *resource.Allowance, decoding *timeslice.Task) (*Message, error) {
 	decoder, stored := chain.NewDecoder(data), map[int32]string{}
 	message := &Message{encoding: Encoding(decoder.ReadUvarint()), request: streamRequest{kind: "close_stream"}}
 	message.baton = string(decoder.ReadBytes(decoder.ReadCount(1)))
@@ -90,15 +99,15 @@ func (s *Server) ServeForwardedMessage(ctx context.Context, writer http.Response
 		stored[id] = string(decoder.ReadBytes(decoder.ReadCount(1)))
 	}
 	if message.data = decoder.ReadBytes(decoder.Len()); decoder.Err() != nil {
-		return newProtocolError(codeProtocolError, "invalid forwarded message: %v", decoder.Err())
+		return nil, newProtocolError(codeProtocolError, "invalid forwarded message: %v", decoder.Err())
 	}
 	if len(message.data) > 0 {
-		if err := decodeMessage(message, target.Memory, target.Decoding); err != nil {
-			return err
+		if err := decodeMessage(message, memory, decoding); err != nil {
+			return nil, err
 		}
 	}
 	message.resolveStoredSQL(stored)
-	return s.ServeMessage(ctx, writer, message, target)
+	return message, nil
 }
 
 // ServeMessage runs the request of message on the tenant's owner. It reports errors as ServeBody does.

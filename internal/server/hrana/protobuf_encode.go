@@ -242,7 +242,9 @@ func (e protobufEncoder) writeResult(result engine.Result, duration time.Duratio
 	if e.tail = appendVarintField(e.tail, 3, uint64(result.AffectedRowCount)); result.HasInsertedRowID {
 		e.tail = appendVarintField(e.tail, 4, protowire.EncodeZigZag(result.LastInsertRowID))
 	}
-	e.tail = appendVarintField(e.tail, 5, uint64(result.Txid))
+	if result.Txid != noTxid {
+		e.tail = appendVarintField(e.tail, 5, uint64(result.Txid))
+	}
 	e.tail = appendVarintField(appendVarintField(e.tail, 6, uint64(result.RowsRead)), 7, uint64(result.RowsWritten))
 	e.tail = appendFloatField(e.tail, 8, float64(duration.Microseconds())/1000)
 	if e.endMessages(1); e.isBatch {

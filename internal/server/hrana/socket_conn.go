@@ -159,11 +159,15 @@ func (c *socketConn) sendMessage(data []byte) {
 
 // sendEncoded sends the short answer to message that write encodes.
 func (c *socketConn) sendEncoded(message *Message, write func(wireEncoder)) {
+	c.sendMessage(c.encodeMessage(message, write))
+}
+
+func (c *socketConn) encodeMessage(message *Message, write func(wireEncoder)) []byte {
 	output := newEncoder(math.MaxInt, false, nil, 0)
 	defer output.release()
 	output.message = message
 	write(output.selectEncoding(c.encoding))
-	c.sendMessage(slices.Concat(append(output.chunks, output.tail)...))
+	return slices.Concat(append(output.chunks, output.tail)...)
 }
 
 // sendOutcome answers message with err, or with an empty response.

@@ -68,7 +68,7 @@ func (s *socketStream) openCursor(message *Message) {
 		hasEffect:        body.mayHaveCommitted(false) || body.findLastControl() != engine.EffectRead,
 		authorizedCaller: message.caller, authorizationTime: time.Now(),
 	}
-	if cursor.entries, cursor.err = s.runSQL(message); cursor.err != nil {
+	if cursor.entries, cursor.err = s.runRequest(message); cursor.err != nil {
 		cursor.entries = nil
 	}
 	cursor.memory, message.memory = message.memory, resource.Allowance{}

@@ -32,7 +32,8 @@ type socketStream struct {
 	// The goroutine that runs the queue owns the rest.
 	cadence inbound.Cadence
 	socketTransaction
-	cursor *socketCursor
+	refusedBegin refusedBegin
+	cursor       *socketCursor
 }
 
 func (s *socketStream) enqueueMessage(message *Message) {
@@ -71,7 +72,7 @@ func (s *socketStream) runQueue() {
 			s.closeCursor()
 			s.socket.connection.sendOutcome(message, nil)
 		default:
-			if response, err := s.runSQL(message); err != nil {
+			if response, err := s.runRequest(message); err != nil {
 				s.socket.connection.sendOutcome(message, err)
 			} else {
 				s.socket.connection.sendMessage(response)

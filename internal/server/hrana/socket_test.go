@@ -128,7 +128,11 @@ func TestSocketNeverCommitsTheRestOfAFailedTransaction(t *testing.T) {
 		s.sendRequests(buildExecute("BEGIN IMMEDIATE"))
 		time.Sleep(50 * time.Millisecond) // The error is on its way when the client sends the rest.
 		s.sendRequests(buildExecute(insertSQL), buildExecute("COMMIT"))
-		s.requireCodes(code, string(failure.Unavailable), string(failure.Unavailable))
+		if code == engine.CodeBusy {
+			s.requireCodes(code, string(failure.Unavailable), string(failure.Unavailable))
+		} else {
+			s.requireCodes("", code, engine.CodeTransactionAborted)
+		}
 		require.EqualValues(t, 1, s.Store.Position().Txid)
 		s.sendRequests(buildExecute(insertSQL))
 		s.requireCodes("")
@@ -148,7 +152,7 @@ func TestSocketRefusesTheRestOfATransactionWhoseDatabaseClosedBeforeBegin(t *tes
 	}
 	const code = string(failure.Unavailable)
 	s.sendRequests(buildExecute("BEGIN"), buildExecute(insertSQL), buildExecute("COMMIT"))
-	s.requireCodes(code, code, code)
+	s.requireCodes("", code, engine.CodeTransactionAborted)
 	require.EqualValues(t, 1, s.Store.Position().Txid)
 }
 

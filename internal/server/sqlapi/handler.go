@@ -82,7 +82,7 @@ func (h *Handler) newSQLEndpoint(path, name string, format hrana.Format) gateway
 	}
 	return gateway.Endpoint{
 		Pattern: "POST /db/{name}/" + path, Name: name, Role: adminapi.RoleSupport, Access: adminapi.AccessReadOnly, Body: gateway.SQLRequestBody,
-		Serve: gateway.RouteToOwner(h.gateway, serve), AddForwardedHeaders: h.addDeliveryHeader,
+		SQLFormat: format, Serve: gateway.RouteToOwner(h.gateway, serve), AddForwardedHeaders: h.addDeliveryHeader,
 		AnswerFailure: func(c *gateway.Call, err error) bool { return h.answerRefusedBody(c, &format, err) },
 	}
 }

@@ -8,16 +8,12 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/server/api/apitest"
 	"bilberry.dev/bilberry/internal/server/gateway"
-	"bilberry.dev/bilberry/internal/sqlite/engine"
-	"bilberry.dev/bilberry/internal/sqlite/engine/enginetest"
-	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 )
 
 const pipelineFormat = `{"baton":%q,"requests":[{"type":"execute","stmt":{"sql":%q}},{"type":"get_autocommit"}]}`
@@ -80,7 +76,7 @@ func TestWritesOverHTTPNeverJoinATransactionWithARefusedRequest(t *testing.T) {
 		for variant := range 4 {
 			nodes := apitest.StartCluster(t, 2, "max_tenant_requests=1", "transaction_timeout=1h").Nodes
 			nodes[1].CreateTenant("shop")
-			stream, refusing := &testStream{t: t, entry: nodes[0], isCursor: variant >= 2}, nodes[variant%2].Handler.Gateway.Limits.SQLRequests
+			stream, refusing := &testStream{t: t, entry: nodes[0], isCursor: variant >= 2}, nodes[variant%2]
 			executeSQL := func(sql string) failure.Code {
 				defer apitest.WaitUntilUsed(t, nodes[0].Handler.Gateway.Limits.SQLRequests, 0)
 				defer apitest.WaitUntilUsed(t, nodes[1].Handler.Gateway.Limits.SQLRequests, 0)
@@ -89,12 +85,11 @@ func TestWritesOverHTTPNeverJoinATransactionWithARefusedRequest(t *testing.T) {
 			for _, sql := range []string{"CREATE TABLE t (x)", "SAVEPOINT s", "INSERT INTO t VALUES ('open')"} {
 				require.Empty(t, executeSQL(sql))
 			}
-			slot, err := refusing.Reserve(gateway.Scope{Name: "shop"}, 1)
-			require.NoError(t, err)
+			release := occupyEverySlot(t, refusing, 1)
 			for range 2 {
 				require.Equal(t, failure.RateLimited, stream.executeSQL(testCase.refused))
 			}
-			slot.Release()
+			release()
 			apitest.WaitUntilUsed(t, nodes[0].Handler.Gateway.Limits.SQLRequests, 0)
 			for index, sql := range testCase.next {
 				require.Equal(t, testCase.expectedCodes[index], executeSQL(sql), testCase)
@@ -120,11 +115,21 @@ func openTestTransaction(t *testing.T, settings ...string) (*apitest.Node, *test
 
 // refuseSQL sends sql while the tenant has no request slot. Its node needs max_tenant_requests=1.
 func (s *testStream) refuseSQL(sql string) {
-	requests := s.entry.Handler.Gateway.Limits.SQLRequests
-	slot, err := requests.Reserve(gateway.Scope{Name: "shop"}, 1)
-	require.NoError(s.t, err)
+	defer occupyEverySlot(s.t, s.entry, 1)()
 	require.Equal(s.t, failure.RateLimited, s.executeSQL(sql))
-	slot.Release()
+}
+
+// occupyEverySlot makes node, whose max_tenant_requests is requestCount, refuse the ends of transactions too.
+func occupyEverySlot(t *testing.T, node *apitest.Node, requestCount int64) (release func()) {
+	limits, scope := node.Handler.Gateway.Limits, gateway.Scope{Name: "shop"}
+	requests, err := limits.SQLRequests.Reserve(scope, requestCount)
+	require.NoError(t, err)
+	ends, err := limits.TransactionEnds.Reserve(scope, gateway.MaxTenantTransactionEnds)
+	require.NoError(t, err)
+	return func() {
+		requests.Release()
+		ends.Release()
+	}
 }
 
 // callbackReader calls a function instead of providing data.
@@ -157,19 +162,4 @@ func TestWritesDoNotJoinATransactionWhoseLargeEndWasRefused(t *testing.T) {
 			stream.requireAborted()
 		})
 	}
-}
-
-func TestRefusedRollbackReleasesTheWriteLock(t *testing.T) {
-	node := apitest.StartCluster(t, 1, "max_tenant_requests=1").Nodes[0]
-	limits := engine.Limits{TransactionTimeout: time.Hour, QueryTimeout: 2 * time.Second}
-	require.NoError(t, apitest.GetError(node.AddTenant("shop", enginetest.Options{Limits: limits})))
-	holder, writer := &testStream{t: t, entry: node}, &testStream{t: t, entry: node}
-	require.Empty(t, holder.executeSQL("BEGIN IMMEDIATE"))
-	apitest.WaitUntilUsed(t, node.Handler.Gateway.Limits.SQLRequests, 0)
-	holder.refuseSQL("ROLLBACK")
-	var violation error
-	if code := writer.executeSQL("CREATE TABLE t (x)"); code != "" {
-		violation = fmt.Errorf("a write on another stream failed with %s", code)
-	}
-	knownbug.ExpectFailure(t, "t21", "failed with SQLITE_BUSY", violation)
 }

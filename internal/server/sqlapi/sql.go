@@ -15,7 +15,7 @@ func (h *Handler) serveSQL(c *gateway.Call, tenant Tenant, serve func(context.Co
 		return h.answerAuthorization(c, tenant)
 	}
 	readOnly := c.Identity.IsReadOnly()
-	if err := h.gateway.Limits.CheckRate(tenant.GetShare().Tenant, readOnly); err != nil {
+	if err := h.gateway.Limits.CheckRate(tenant.GetShare().Tenant, readOnly); err != nil && !h.gateway.Limits.AdmitTransactionEnd(c) {
 		return err
 	}
 	ctx, err := applyQueryTimeout(c.GetContext(), c)

@@ -112,11 +112,10 @@ func TestRefusedBeginAfterARefusedEndIsAnHTTPError(t *testing.T) {
 		stream.refuseSQL(end)
 		requests := node.Handler.Gateway.Limits.SQLRequests
 		apitest.WaitUntilUsed(t, requests, 0)
-		slot, err := requests.Reserve(gateway.Scope{Name: "shop"}, 1)
-		require.NoError(t, err)
+		release := occupyEverySlot(t, node, 1)
 		requirePipelineStatus(node, http.StatusOK, apitest.AdminToken, fmt.Sprintf(pipelineFormat, stream.baton, "ROLLBACK"))
 		requirePipelineStatus(node, http.StatusTooManyRequests, apitest.AdminToken, fmt.Sprintf(pipelineFormat, stream.baton, "BEGIN"))
-		slot.Release()
+		release()
 		require.Empty(t, stream.executeSQL(laterInsert))
 		apitest.WaitUntilUsed(t, requests, 0)
 		require.Equal(t, "later", readCommittedValues(node))

@@ -119,6 +119,19 @@ func cutTableName(sql string) (name, rest string) {
 	return name, rest
 }
 
+// IsTransactionBegin reports whether sql is only a BEGIN statement.
+func IsTransactionBegin(sql string) bool {
+	verb, rest := cutWord(skipSeparators(sql))
+	if !isWord(verb, "begin") {
+		return false
+	}
+	if mode, after := cutWord(rest); isWord(mode, "immediate") || isWord(mode, "exclusive") {
+		rest = after
+	}
+	mode, tail := cutDeferredBegin(cutWord(rest))
+	return mode != beginNone && skipSeparators(tail) == ""
+}
+
 // IsTransactionEnd reports whether sql is only COMMIT, END or ROLLBACK, with an optional "TRANSACTION [name]".
 func IsTransactionEnd(sql string) bool {
 	tail, isEnd := cutTransactionEnd(sql)

@@ -28,6 +28,8 @@ const (
 type transactionFailure struct {
 	kind  failureKind
 	cause error
+	// isUnreported is set until a statement has failed with cause: see BeginAbortedTransaction.
+	isUnreported bool
 }
 
 // recordCompiled follows the compilation of a statement with effect. A malformed COMMIT ends no transaction.
@@ -43,9 +45,9 @@ func (f *transactionFailure) recordError(err error, effect Effect, wasOpen, isOp
 	switch {
 	case effect.IsEnd():
 	case wasOpen && !isOpen:
-		*f = transactionFailure{failureAborted, err}
+		*f = transactionFailure{kind: failureAborted, cause: err}
 	case f.kind == failureNone && !wasOpen && (effect == EffectBegin || effect == EffectSavepoint):
-		*f = transactionFailure{failureNotStarted, err}
+		*f = transactionFailure{kind: failureNotStarted, cause: err}
 	}
 }
 
@@ -63,9 +65,15 @@ func (f *transactionFailure) checkWritable() error {
 	return fmt.Errorf("the statement was not run, because its transaction did not begin: %w", f.cause)
 }
 
-func (f *transactionFailure) newAbortError() error {
+// NewAbortError returns the error of a statement in a transaction that cause has aborted.
+func NewAbortError(cause error) error {
 	return newError(CodeTransactionAborted,
-		"the statement was not run, because its transaction was aborted; send ROLLBACK and repeat the transaction (cause: %v)", f.cause)
+		"the statement was not run, because its transaction was aborted; send ROLLBACK and repeat the transaction (cause: %v)", cause)
+}
+
+// NewAbortedCommitError is NewAbortError for the COMMIT, which ends the transaction.
+func NewAbortedCommitError(cause error) error {
+	return newError(CodeTransactionAborted, "the transaction was rolled back instead of committed; repeat the transaction (cause: %v)", cause)
 }
 
 // executeInAbortedTransaction replaces the execution of a statement while the session has failureAborted.
@@ -73,12 +81,15 @@ func (e *execution) executeInAbortedTransaction() error {
 	s := e.session
 	tail, isEnd := cutTransactionEnd(e.statement.SQL)
 	if !isEnd || e.setTail(tail) != nil || len(e.statement.Arguments)+len(e.statement.NamedArguments) > 0 {
-		return s.failure.newAbortError()
+		if s.failure.isUnreported {
+			s.failure.isUnreported = false
+			return s.failure.cause
+		}
+		return NewAbortError(s.failure.cause)
 	}
 	cause := s.failure.cause
 	if s.failure = (transactionFailure{}); e.effect == EffectCommit {
-		return newError(CodeTransactionAborted,
-			"the transaction was rolled back instead of committed; repeat the transaction (cause: %v)", cause)
+		return NewAbortedCommitError(cause)
 	}
 	return e.finishWithoutSQLite()
 }
@@ -91,7 +102,19 @@ func (s *Session) AbortTransaction(ctx context.Context, cause error) {
 	s.RollBackTransaction(ctx)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.failure = transactionFailure{failureAborted, cause}
+	s.failure = transactionFailure{kind: failureAborted, cause: cause}
+}
+
+// BeginAbortedTransaction follows a BEGIN that failed with refusal, and that the client sees succeed. The transaction's
+// first statement fails with refusal. It returns false, and does nothing, if the session is closed or in a transaction.
+func (s *Session) BeginAbortedTransaction(refusal error) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.closedError != nil || s.transaction.isOpen || s.isAborted() {
+		return false
+	}
+	s.failure = transactionFailure{kind: failureAborted, cause: refusal, isUnreported: true}
+	return true
 }
 
 // RollBackTransaction leaves the session in autocommit mode, or else closes it.
@@ -110,7 +133,7 @@ func (s *Session) RecordRefusal(ctx context.Context, err error) {
 	s.AbortTransaction(ctx, err)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.failure = transactionFailure{cmp.Or(s.failure.kind, failureNotStarted), cmp.Or(s.failure.cause, err)}
+	s.failure = transactionFailure{kind: cmp.Or(s.failure.kind, failureNotStarted), cause: cmp.Or(s.failure.cause, err)}
 }
 
 // GetAbortError returns the error of a statement in the session's aborted transaction, or nil if it has none.
@@ -120,7 +143,7 @@ func (s *Session) GetAbortError() error {
 	if !s.isAborted() {
 		return nil
 	}
-	return s.failure.newAbortError()
+	return NewAbortError(s.failure.cause)
 }
 
 func (s *Session) isAborted() bool { return s.closedError == nil && s.failure.kind == failureAborted }

@@ -18,6 +18,7 @@ import (
 //   - DROP TABLE runs no foreign-key action.
 //   - A transaction that drops a parent table cannot commit new orphans.
 //   - Inside a transaction, PRAGMA foreign_keys=OFF takes effect at once, and ON when the transaction ends.
+//     A rollback undoes that OFF, because an aborted transaction refuses the ON.
 //
 // Internal queries qualify a pragma function with "builtin", a schema that cannot exist.
 // Otherwise SQLite would prefer a tenant's table or view of the same name.
@@ -47,9 +48,13 @@ func (s *Session) applyForeignKeyPragma(assignment pragmaAssignment) {
 // SQLite to ignore that inside a transaction: the REPLACE of a later migration must not delete child rows.
 func (s *Session) applyEnforcement(isEnforced bool) {
 	c, shared := s.connection, &s.database.foreignKeysPragma
-	if c.hasPendingEnforcement = isEnforced; isEnforced {
-		delete(s.settings, foreignKeysPragmaName) // the default
+	if isEnforced {
+		s.restoreEnforcement()
 	} else {
+		if wasEnforced, _ := c.sqlite.Config(sqlite3.DBCONFIG_ENABLE_FKEY); wasEnforced && s.transaction.isOpen {
+			s.transaction.hasDisabledForeignKeys = true
+		}
+		c.hasPendingEnforcement = false
 		c.setForeignKeys(false)
 	}
 	switch {
@@ -58,6 +63,14 @@ func (s *Session) applyEnforcement(isEnforced bool) {
 		shared.reset(s.clientID)
 	case !s.transaction.isOpen:
 		shared.turnOff(s.clientID)
+	}
+}
+
+// restoreEnforcement returns the session to the default, which its connection applies once it has no transaction.
+func (s *Session) restoreEnforcement() {
+	delete(s.settings, foreignKeysPragmaName)
+	if s.connection != nil {
+		s.connection.hasPendingEnforcement = true
 	}
 }
 

@@ -246,7 +246,10 @@ func TestRebuildThatLeavesNewOrphansDoesNotCommit(t *testing.T) {
 
 	executeAll(t, session, "BEGIN", drop, create)
 	requireErrorCode(t, session, "COMMIT", "SQLITE_CONSTRAINT")
-	executeAll(t, session, "INSERT INTO items VALUES (1, 2)", "COMMIT")
+	require.True(t, session.IsAutocommit())
+	requireValue(t, session, "SELECT count(*) FROM items", 1)
+
+	executeAll(t, session, "BEGIN", drop, create, "INSERT INTO items VALUES (1, 2)", "COMMIT")
 	requireValue(t, session, "SELECT count(*) FROM child", 2)
 }
 

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"cmp"
 	"errors"
 
 	"github.com/ncruces/go-sqlite3"
@@ -29,11 +28,15 @@ func (e *execution) commitImplicitTransaction(runError error) error {
 		return runError
 	}
 	s.watchConnection(c)
+	changeCount := c.sqlite.Changes()
 	if e.beforeCommit != nil {
 		if err := e.beforeCommit(); err != nil {
 			return err
 		}
 	}
-	_, err := c.queryInternal("COMMIT")
-	return cmp.Or(err, runError)
+	if _, err := c.queryInternal("COMMIT"); err != nil {
+		return err
+	}
+	c.setCounters(changeCount, c.sqlite.TotalChanges()) // FTS5 flushes at a commit, with statements of its own.
+	return runError
 }

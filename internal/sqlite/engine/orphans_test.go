@@ -47,7 +47,8 @@ func TestRebuildCannotHideANewOrphan(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			session := beginInFamily(t, script)
 			requireErrorCode(t, session, "COMMIT", "SQLITE_CONSTRAINT")
-			require.False(t, session.IsAutocommit())
+			require.True(t, session.IsAutocommit())
+			requireValue(t, session, "SELECT (SELECT group_concat(id) FROM parent) || ';' || count(*) FROM child", "1,2;3")
 		})
 	}
 }
@@ -73,8 +74,8 @@ func TestRebuildWithoutNewOrphansCommits(t *testing.T) {
 }
 
 func TestInnerReleaseAfterARebuildKeepsKeysDeferred(t *testing.T) {
-	session := beginInFamily(t, "PRAGMA defer_foreign_keys=ON; INSERT INTO child VALUES (3, NULL); SAVEPOINT s;"+
-		buildRebuild("id INTEGER PRIMARY KEY", "(1), (2), (3)")+"RELEASE s; INSERT INTO child VALUES (4, NULL)")
-	requireErrorCode(t, session, "COMMIT", "SQLITE_CONSTRAINT")
-	executeAll(t, session, "INSERT INTO parent VALUES (4)", "COMMIT")
+	script := "PRAGMA defer_foreign_keys=ON; INSERT INTO child VALUES (3, NULL); SAVEPOINT s;" +
+		buildRebuild("id INTEGER PRIMARY KEY", "(1), (2), (3)") + "RELEASE s; INSERT INTO child VALUES (4, NULL)"
+	requireErrorCode(t, beginInFamily(t, script), "COMMIT", "SQLITE_CONSTRAINT")
+	require.True(t, executeAll(t, beginInFamily(t, script), "INSERT INTO parent VALUES (4)", "COMMIT").HasCommitted)
 }

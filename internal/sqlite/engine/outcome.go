@@ -38,9 +38,14 @@ func (s *Session) settleStatement(requestContext context.Context, effect Effect,
 			s.rollBackTransaction()
 		}
 	}
-	if c != nil {
-		c.finishStatement(err == nil && effect != EffectRollback)
+	if c == nil {
+		return err
 	}
+	hasKeptChanges := err == nil && effect != EffectRollback
+	if s.transaction.hasDisabledForeignKeys && !hasKeptChanges && (c.isBroken || c.sqlite.GetAutocommit()) {
+		s.restoreEnforcement()
+	}
+	c.finishStatement(hasKeptChanges)
 	return err
 }
 
@@ -52,8 +57,10 @@ func (s *Session) needsRollback(effect Effect, err error) bool {
 	if IsRefusal(err) || s.transaction.hasRefusedWrite {
 		return true
 	}
-	if effect.IsEnd() && IsRetryable(err) {
-		return true // A driver reuses the session, and its next writes would join the transaction.
+	// A driver sends nothing after a failed end, and its next writes would join the transaction. The refusal of a COMMIT
+	// after the drop of a parent is the engine's own, so no client that was written for SQLite expects to continue.
+	if effect.IsEnd() && IsRetryable(err) || effect == EffectCommit && s.transaction.tableChanges.hasDroppedParent {
+		return true
 	}
 	isRead := effect == EffectRead
 	if c := s.connection; c != nil {

@@ -42,6 +42,9 @@ func (s *Session) AppendState(buffer []byte) (_ []byte, isPortable bool) {
 func (s *Session) AppendStateAfterRollback(buffer []byte) []byte {
 	s.mutex.Lock()
 	portable := &Session{confirmedTxid: s.confirmedTxid, counters: s.counters, settings: maps.Clone(s.settings)}
+	if s.transaction.hasDisabledForeignKeys {
+		portable.restoreEnforcement()
+	}
 	s.mutex.Unlock()
 	buffer, _ = portable.AppendState(buffer)
 	return buffer

@@ -61,6 +61,8 @@ type transactionState struct {
 	// hasRefusedWrite is set if the gate refused a statement after it had admitted deletions, which must not commit
 	// alone, or if Options.CheckClock refused the commit.
 	hasRefusedWrite bool
+	// hasDisabledForeignKeys is set if the transaction has turned enforcement off, which its rollback undoes.
+	hasDisabledForeignKeys bool
 }
 
 // observations is what a session has read and committed since its last Confirm.
@@ -145,8 +147,11 @@ func (s *Session) closeLocked(reason error) {
 		return
 	}
 	s.closedError, s.hasLostState = reason, s.holdsState()
-	s.endTransaction()
 	s.releaseConnection()
+	if s.transaction.hasDisabledForeignKeys {
+		s.restoreEnforcement()
+	}
+	s.endTransaction()
 	if parked := s.takeParked(); parked != nil {
 		parked.close()
 	}
