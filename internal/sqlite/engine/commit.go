@@ -3,7 +3,6 @@ package engine
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -64,10 +63,10 @@ func (f *mainFile) WriteAt(image []byte, offset int64) (int, error) {
 	}
 	if offset == 0 {
 		image = append(f.scratchPage[:0], image...)
-		copy(image[formatVersionsOffset:], f.storedFormatVersions[:])
 		if f.hasMathMarker {
-			binary.BigEndian.PutUint32(image[cacheSizeOffset:], roundedMathMarker)
+			setCacheSizeField(image, roundedMathMarker)
 		}
+		copy(image[formatVersionsOffset:], f.storedFormatVersions[:])
 		f.cacheKey, f.writtenHeader = [cacheKeySize]byte(image[changeCounterOffset:]), parseCachedHeader(image)
 	}
 	page := uint32(offset/int64(f.pageSize)) + 1

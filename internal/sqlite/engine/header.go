@@ -7,7 +7,9 @@ import (
 
 // Offsets in the database header (https://sqlite.org/fileformat2.html).
 const (
+	pageSizeOffset          = 16
 	formatVersionsOffset    = 18 // write and read version: 1 for a rollback journal, 2 for WAL
+	reservedBytesOffset     = 20
 	changeCounterOffset     = 24
 	pageCountOffset         = 28
 	schemaCookieOffset      = 40
@@ -49,4 +51,22 @@ func isFirstPageUnchanged(previous, current []byte) bool {
 	return bytes.Equal(previous[:changeCounterOffset], current[:changeCounterOffset]) &&
 		bytes.Equal(previous[pageCountOffset:versionValidForOffset], current[pageCountOffset:versionValidForOffset]) &&
 		bytes.Equal(previous[headerSize:], current[headerSize:])
+}
+
+// pageChecksumBytes reserved bytes select SQLite's checksum VFS, which the binding applies above this package's files.
+const pageChecksumBytes = 8
+
+// setCacheSizeField changes the suggested cache size in firstPage, and keeps its checksum valid if it has one.
+func setCacheSizeField(firstPage []byte, value uint32) {
+	binary.BigEndian.PutUint32(firstPage[cacheSizeOffset:], value)
+	if firstPage[reservedBytesOffset] != pageChecksumBytes {
+		return
+	}
+	var first, second uint32
+	rest := firstPage
+	for ; len(rest) > pageChecksumBytes; rest = rest[8:] {
+		first += binary.LittleEndian.Uint32(rest) + second
+		second += binary.LittleEndian.Uint32(rest[4:]) + first
+	}
+	binary.LittleEndian.PutUint64(rest, uint64(second)<<32|uint64(first))
 }

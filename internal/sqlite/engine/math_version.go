@@ -183,10 +183,16 @@ func WriteMathVersion(file interface {
 	if _, err := file.ReadAt(header[:], 0); err != nil || parseCachedHeader(header[:]).hasMathMarker() == (version == RoundedMath) {
 		return false, err
 	}
-	var field [4]byte
-	if version == RoundedMath {
-		binary.BigEndian.PutUint32(field[:], roundedMathMarker)
+	// The field is big-endian, and has 1 for 65,536.
+	firstPage := make([]byte, int(header[pageSizeOffset])<<8|int(header[pageSizeOffset+1])<<16)
+	if _, err := file.ReadAt(firstPage, 0); err != nil {
+		return false, err
 	}
-	_, err := file.WriteAt(field[:], cacheSizeOffset)
+	var value uint32
+	if version == RoundedMath {
+		value = roundedMathMarker
+	}
+	setCacheSizeField(firstPage, value)
+	_, err := file.WriteAt(firstPage, 0)
 	return true, err
 }

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -103,6 +104,12 @@ func (s *Session) moveChildren(droppedTable, replacement string) error {
 	_, _ = c.sqlite.Config(sqlite3.DBCONFIG_LEGACY_ALTER_TABLE, true)
 	s.transaction.tableChanges.add(droppedTable, tableDropped)
 	err := c.renameTable(replacement, droppedTable)
+	if errors.Is(err, sqlite3.ERROR) {
+		// Only a modern rename follows a CHECK or partial index that names its table. It fails, like the client's
+		// own rename, if a view or trigger refers to droppedTable, and so changes none.
+		_, _ = c.sqlite.Config(sqlite3.DBCONFIG_LEGACY_ALTER_TABLE, false)
+		err = c.renameTable(replacement, droppedTable)
+	}
 	if err == nil {
 		err = s.checkOrphans()
 	}

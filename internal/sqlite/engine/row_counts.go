@@ -290,12 +290,11 @@ func (c *connection) takeChanges() (encoded string, rowCount int64) {
 	return c.rows.tally.takeChanges(isSchemaChanged, c.database.options.PendingRewrites), rowCount
 }
 
-// keepRewrites replaces takeChanges for a transaction that has changed no page.
+// keepRewrites replaces takeChanges for a transaction that has changed no page. It stores nothing, and so needs no format.
 func (c *connection) keepRewrites() {
-	if tally := &c.rows.tally; c.database.options.WritesSummaries() {
-		c.database.options.PendingRewrites.add(tally.log.listRewrites(), !tally.isIncomplete)
-		tally.reset()
-	}
+	tally := &c.rows.tally
+	c.database.options.PendingRewrites.add(tally.log.listRewrites(), !tally.isIncomplete)
+	tally.reset()
 }
 
 func (h cachedHeader) getSchemaCookie() [4]byte { return [4]byte(h.schemaFields[:]) }

@@ -72,3 +72,17 @@ func TestStateAfterALostTransactionHasForeignKeysEnforced(t *testing.T) {
 		requireValue(t, resumed, "PRAGMA foreign_keys", 1)
 	}
 }
+
+func TestAnnouncedRebuildOfAParentWhoseCheckNamesItsTable(t *testing.T) {
+	fixture, session := openWithCascade(t)
+	for _, sql := range []string{
+		"PRAGMA foreign_keys=OFF", `CREATE TABLE __new_parent(id INTEGER PRIMARY KEY, CHECK ("__new_parent"."id" > 0))`,
+		"INSERT INTO __new_parent SELECT * FROM parent", "DROP TABLE parent", "ALTER TABLE __new_parent RENAME TO parent",
+	} {
+		executeAll(t, fixture.OpenSession(t), sql)
+	}
+	requireErrorCode(t, session, "INSERT INTO parent VALUES (0)", "SQLITE_CONSTRAINT")
+	requireValue(t, session, "SELECT count(*) FROM child JOIN parent USING (id)", 1)
+	executeAll(t, session, "DELETE FROM parent")
+	requireValue(t, session, "SELECT count(*) FROM child", 0)
+}
