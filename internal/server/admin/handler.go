@@ -37,6 +37,7 @@ type Handler struct {
 	recordPeriod func(chain.TenantID, *engine.Ownership)
 	// watermarkWrites has the agents whose record this node is writing.
 	watermarkWrites sync.Map
+	tokenRegistry   tokenlist.Registry
 }
 
 // NewHandler returns a Handler. The local tenants of options.Gateway must implement Tenant.

@@ -16,7 +16,7 @@ import (
 	"bilberry.dev/bilberry/internal/store/tokenlist"
 )
 
-// renewTokensMethod makes a node read the list, so that it has the latest change if the store fails afterwards.
+// renewTokensMethod makes a node read the list, so that it has the latest change if the store fails or loses it.
 const renewTokensMethod peer.Method[struct{}, struct{}] = "renew-token-list"
 
 // announcementTimeout is how long the creation of a token waits for the nodes to read the list.
@@ -27,7 +27,7 @@ func (h *Handler) readTokenList(ctx context.Context) ([]tokenlist.Entry, error) 
 	if err != nil {
 		return nil, err
 	}
-	return tokenlist.Read(ctx, store)
+	return h.tokenRegistry.Read(ctx, store)
 }
 
 func (h *Handler) readValidTokens(ctx context.Context) ([]tokenlist.Entry, error) {
@@ -36,7 +36,7 @@ func (h *Handler) readValidTokens(ctx context.Context) ([]tokenlist.Entry, error
 }
 
 func (h *Handler) newTokenCache() *tokenlist.Cache {
-	return &tokenlist.Cache{ReadList: func(timeout time.Duration) ([]tokenlist.Entry, error) {
+	return &tokenlist.Cache{HasList: h.tokenRegistry.HasList, ReadList: func(timeout time.Duration) ([]tokenlist.Entry, error) {
 		ctx, cancel := context.WithTimeout(h.gateway.Lifetime, timeout)
 		defer cancel()
 		return h.readTokenList(ctx)
@@ -69,9 +69,12 @@ func (h *Handler) updateTokenList(c *gateway.Call, details gateway.AuditDetails,
 	if !h.backend.IsUpgraded() {
 		return failure.Errorf(failure.Conflict, "agent and staff tokens exist only once every node is upgraded")
 	}
+	if !h.tokenRegistry.HasList() {
+		h.announceTokenList(c.GetContext(), announcementTimeout) // This node could not tell a loss or rollback, which the others undo.
+	}
 	return h.gateway.AuditLog.RunAudited(c, details, func() error {
 		var refusal error
-		err := tokenlist.Update(c.GetContext(), store, func(tokens []tokenlist.Entry) ([]tokenlist.Entry, error) {
+		err := h.tokenRegistry.Update(c.GetContext(), store, func(tokens []tokenlist.Entry) ([]tokenlist.Entry, error) {
 			tokens, refusal = change(omitExpiredTokens(tokens, h.expiryClock.Now()))
 			return tokens, refusal
 		})
@@ -91,8 +94,7 @@ func (h *Handler) addListedToken(c *gateway.Call, listed tokenlist.Entry, descri
 		}
 		return append(tokens, listed), nil
 	})
-	// A node without the store takes nothing from an agent, so only a staff token is of use in an outage.
-	if err == nil && listed.IsStaff() {
+	if err == nil {
 		h.announceTokenList(c.GetContext(), announcementTimeout)
 	}
 	return err

@@ -25,8 +25,9 @@ const (
 
 // Cache checks tokens against a recent copy of the list. It is safe for concurrent use.
 type Cache struct {
-	// ReadList is Read. It must end with the Cache's user.
+	// ReadList is Registry.Read, and must end with the Cache's user. HasList is Registry.HasList.
 	ReadList func(timeout time.Duration) ([]Entry, error)
+	HasList  func() bool
 
 	reads singleflight.Group
 	mutex sync.Mutex
@@ -65,13 +66,10 @@ func (c *Cache) Renew(ctx context.Context) error {
 	}
 }
 
-// RenewWhileIdle keeps a list that has tokens from getting older than IdleInterval, until ctx ends.
+// RenewWhileIdle keeps a list that the node has seen from getting older than IdleInterval, until ctx ends.
 func (c *Cache) RenewWhileIdle(ctx context.Context) {
 	for range task.Repeat(ctx, "token list renewal", IdleInterval) {
-		c.mutex.Lock()
-		hasTokens := len(c.ids) > 0
-		c.mutex.Unlock()
-		if hasTokens {
+		if c.HasList() {
 			_ = c.Renew(ctx) // The next interval or request repeats it.
 		}
 	}
