@@ -44,6 +44,8 @@ type Request struct {
 	SharesLimits bool
 	// MayHaveQuota is set once every node reads format 5.
 	MayHaveQuota bool
+	// MayFollowAnySource is set once every node reads format 6. An earlier one copies inherited limits only from the quota's holder.
+	MayFollowAnySource bool
 }
 
 // Plan is the part of a creation that is particular to a fork.

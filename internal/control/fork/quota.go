@@ -21,17 +21,18 @@ func chooseQuotaHolder(request Request, source *manifest.Manifest) manifest.Shar
 }
 
 // inheritLimits returns the limits of the fork: all of its source's but the protection against deletion.
-// The fork of an owner token also gets the later changes of its quota's holder.
+// The fork of an owner token also gets the later changes of its source.
 func (p *Plan) inheritLimits() manifest.Limits {
 	source := p.Base.Manifest
 	limits := source.Limits
 	limits.IsDeleteProtected, limits.ForkQuotaHolder = false, p.quotaHolder
-	isByToken, isSourceHolder := p.request.Creator != (manifest.Creator{}), p.quotaHolder.Tenant == source.Tenant
+	isByToken := p.request.Creator != (manifest.Creator{})
+	canFollowSource := p.request.MayFollowAnySource || p.quotaHolder.Tenant == source.Tenant
 	if !isByToken && limits.MaxSizeBytes != 0 { // Otherwise each fork in a chain would add to the headroom of deletions.
 		limits.InitialSizeBytes = p.getSizeBytes(p.Base.Position)
 	}
-	limits.InheritsMaxSize = isByToken && (isSourceHolder || limits.InheritsMaxSize)
-	limits.InheritsBlockWrites = isByToken && (isSourceHolder || limits.InheritsBlockWrites)
+	limits.InheritsMaxSize = isByToken && (canFollowSource || limits.InheritsMaxSize)
+	limits.InheritsBlockWrites = isByToken && (canFollowSource || limits.InheritsBlockWrites)
 	return limits
 }
 

@@ -8,6 +8,7 @@ import (
 	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/control/fork"
 )
@@ -23,6 +24,7 @@ func (m *Manager) Fork(ctx context.Context, request fork.Request) (*Tenant, chai
 		defer creations.Release(1)
 	}
 	request.MayHaveQuota = shared.isUpgraded()
+	request.MayFollowAnySource = shared.Backups.AllowsFormat(formatgate.EvidenceFormat)
 	plan, err := shared.forks.PlanFork(ctx, request, shared.Config.Retention)
 	if err != nil {
 		return nil, chain.Position{}, err

@@ -18,7 +18,7 @@ import (
 )
 
 // This file has both sides of the calls between a fork and the holder of its quota. Only the fork copies limits, one
-// call at a time, and the holder merely asks it to. So an earlier value never replaces a later one.
+// call at a time, and the tenant that has changed merely asks it to. So an earlier value never replaces a later one.
 
 const (
 	// countForkMethod counts a live fork against a quota, and returns the limits of its holder.
@@ -57,16 +57,49 @@ func (t *Tenant) inheritLimits(ctx context.Context) error {
 	holderLimits, err := ownercall.Call(ctx, t.host.owners, ownercall.Reference{Name: holder.Name, ID: holder.Tenant},
 		countForkMethod, countForkRequest{Holder: holder.Tenant, Fork: t.id})
 	if failure.CodeOf(err) == failure.PointExpired {
-		return nil // The fork keeps its last copy.
+		holderLimits, err = limits, nil // The fork keeps its last copy.
 	}
-	if err != nil || !limits.Inherit(holderLimits, t.getSizeBytes()) {
+	var inherited manifest.Limits
+	if err == nil {
+		// This follows the count, so that a source whose change it misses finds the fork's slot.
+		inherited, err = t.readInheritedLimits(ctx, current, holderLimits)
+	}
+	if err != nil || !limits.Inherit(inherited, t.getSizeBytes()) {
 		return err
 	}
 	return t.changeSettings(ctx, true, false, func(next *manifest.Manifest) {
 		if next.Limits.ForkQuotaHolder == holder {
-			next.Limits.Inherit(holderLimits, t.getSizeBytes())
+			next.Limits.Inherit(inherited, t.getSizeBytes())
 		}
 	})
+}
+
+// readInheritedLimits takes each limit that fork inherits from the nearest source that has its own value.
+// The search ends at the holder of the quota, which has holderLimits.
+func (t *Tenant) readInheritedLimits(ctx context.Context, fork *manifest.Manifest, holderLimits manifest.Limits) (manifest.Limits, error) {
+	inherited, lacksMaxSize, lacksBlockWrites := holderLimits, fork.Limits.InheritsMaxSize, fork.Limits.InheritsBlockWrites
+	origin, isFork := fork.FindOrigin()
+	for isFork && origin.Tenant != fork.Limits.ForkQuotaHolder.Tenant && (lacksMaxSize || lacksBlockWrites) {
+		source, err := catalog.ReadManifest(ctx, t.host.Store, origin.Tenant)
+		if err != nil {
+			return inherited, fmt.Errorf("read the limits of source %q: %w", origin.TenantName, err)
+		}
+		limits := source.Manifest.Limits
+		if source.Manifest.IsTombstone() {
+			// It has no limits. If it had no source to follow either, fork keeps its last copy.
+			isByToken := source.Manifest.GetCreator() != manifest.Creator{}
+			limits = fork.Limits
+			limits.InheritsMaxSize, limits.InheritsBlockWrites = isByToken, isByToken
+		}
+		if lacksMaxSize && !limits.InheritsMaxSize {
+			inherited.MaxSizeBytes, lacksMaxSize = limits.MaxSizeBytes, false
+		}
+		if lacksBlockWrites && !limits.InheritsBlockWrites {
+			inherited.BlocksWrites, lacksBlockWrites = limits.BlocksWrites, false
+		}
+		origin, isFork = source.Manifest.FindOrigin()
+	}
+	return inherited, nil
 }
 
 func (m *Manager) inheritLimits(ctx context.Context, id chain.TenantID) (struct{}, error) {
@@ -96,24 +129,68 @@ func (m *Manager) countFork(ctx context.Context, request countForkRequest) (mani
 	return holder.getBackup().Manifest().Limits, nil
 }
 
-// propagateLimits returns once each live fork in the tenant's quota has the limits that it inherits.
-// A fork that fails does not stop the others.
-func (t *Tenant) propagateLimits(ctx context.Context) error {
-	var calls errgroup.Group
-	calls.SetLimit(propagationConcurrency)
-	var readErr error
-	for slots := range slices.Chunk(t.getBackup().Manifest().ForkSlots, propagationBatchSize) {
+// countedFork is what propagateLimits needs of the manifest of a live fork.
+type countedFork struct {
+	reference      ownercall.Reference
+	source, holder chain.TenantID
+	inheritsLimits bool
+}
+
+// readCountedForks returns the live forks in the tenant's own quota, and in the one that counts the forks that it makes.
+// After an error the result has those that could be read.
+func (t *Tenant) readCountedForks(ctx context.Context) (forks map[chain.TenantID]countedFork, readErr error) {
+	current := t.getBackup().Manifest()
+	allSlots := current.ForkSlots
+	if holder := current.Limits.ForkQuotaHolder; holder != (manifest.Share{}) {
+		var stored *catalog.Stored
+		if stored, readErr = catalog.ReadManifest(ctx, t.host.Store, holder.Tenant); readErr == nil {
+			allSlots = slices.Concat(allSlots, stored.Manifest.ForkSlots)
+		}
+	}
+	forks = map[chain.TenantID]countedFork{}
+	for slots := range slices.Chunk(allSlots, propagationBatchSize) {
 		var ids []chain.TenantID
 		for _, slot := range slots {
 			ids = append(ids, slot.Fork)
 		}
-		forks, err := catalog.ReadLiveManifests(ctx, t.host.Store, ids)
+		manifests, err := catalog.ReadLiveManifests(ctx, t.host.Store, ids)
 		readErr = cmp.Or(readErr, err)
-		for _, fork := range forks {
-			if fork.Limits.ForkQuotaHolder.Tenant == t.id {
-				reference := ownercall.Reference{Name: fork.Name, ID: fork.Tenant, Owner: fork.Owner.Stream.Node}
-				calls.Go(func() error { return t.requestInheritance(ctx, reference) })
+		for _, fork := range manifests {
+			origin, _ := fork.FindOrigin()
+			forks[fork.Tenant] = countedFork{
+				reference: ownercall.Reference{Name: fork.Name, ID: fork.Tenant, Owner: fork.Owner.Stream.Node},
+				source:    origin.Tenant, holder: fork.Limits.ForkQuotaHolder.Tenant,
+				inheritsLimits: fork.Limits.InheritsMaxSize || fork.Limits.InheritsBlockWrites,
 			}
+		}
+	}
+	return forks, readErr
+}
+
+// mayInheritFrom follows the sources of f through forks. One that is not among them, as it is deleted, may descend from id.
+func (f countedFork) mayInheritFrom(id chain.TenantID, forks map[chain.TenantID]countedFork) bool {
+	if f.holder == id {
+		return true
+	}
+	for f.inheritsLimits && f.source != f.holder {
+		source, isLive := forks[f.source]
+		if f.source == id || !isLive {
+			return true
+		}
+		f = source
+	}
+	return false
+}
+
+// propagateLimits returns once each live fork has the limits that it inherits from the tenant.
+// A fork that fails does not stop the others.
+func (t *Tenant) propagateLimits(ctx context.Context) error {
+	var calls errgroup.Group
+	calls.SetLimit(propagationConcurrency)
+	forks, readErr := t.readCountedForks(ctx)
+	for id, fork := range forks {
+		if id != t.id && fork.mayInheritFrom(t.id, forks) {
+			calls.Go(func() error { return t.requestInheritance(ctx, fork.reference) })
 		}
 	}
 	if err := cmp.Or(calls.Wait(), readErr); err != nil {

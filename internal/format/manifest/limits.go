@@ -29,7 +29,7 @@ type Limits struct {
 	ForkQuotaHolder   Share `json:"fork_quota_holder,omitzero"`
 	BlocksWrites      bool  `json:"block_writes,omitempty"`
 	IsDeleteProtected bool  `json:"delete_protection,omitempty"`
-	// InheritsMaxSize and InheritsBlockWrites make MaxSizeBytes and BlocksWrites copies of those of ForkQuotaHolder.
+	// InheritsMaxSize and InheritsBlockWrites make MaxSizeBytes and BlocksWrites copies of those of the fork's source.
 	InheritsMaxSize     bool `json:"inherits_max_size,omitempty"`
 	InheritsBlockWrites bool `json:"inherits_block_writes,omitempty"`
 }
@@ -44,17 +44,17 @@ func (l *Limits) SetMaxSize(maxSizeBytes, sizeBytes int64) {
 	}
 }
 
-// Inherit copies the limits of holder that a fork of sizeBytes takes from its ForkQuotaHolder. It reports whether l has changed.
-func (l *Limits) Inherit(holder Limits, sizeBytes int64) (isChanged bool) {
+// Inherit copies from inherited the limits that a fork of sizeBytes does not set itself. It reports whether l has changed.
+func (l *Limits) Inherit(inherited Limits, sizeBytes int64) (isChanged bool) {
 	previous := *l
 	if l.InheritsMaxSize {
-		l.SetMaxSize(holder.MaxSizeBytes, sizeBytes)
+		l.SetMaxSize(inherited.MaxSizeBytes, sizeBytes)
 	}
 	if l.InheritsBlockWrites {
-		l.BlocksWrites = holder.BlocksWrites
+		l.BlocksWrites = inherited.BlocksWrites
 	}
-	if !reflect.DeepEqual(l.MaxForkCount, holder.MaxForkCount) {
-		l.MaxForkCount = holder.MaxForkCount
+	if !reflect.DeepEqual(l.MaxForkCount, inherited.MaxForkCount) {
+		l.MaxForkCount = inherited.MaxForkCount
 	}
 	return *l != previous
 }
