@@ -44,6 +44,9 @@ Afterwards start nodes with empty data directories and the original's token_keys
 			return err
 		}
 		store, err := openStore(command)
+		if err == nil && !*isDryRun {
+			err = checkEncryption(command.Context(), "store", store)
+		}
 		if err != nil {
 			return err
 		}

@@ -66,8 +66,7 @@ func (f secondStoreFlag) openStore(command *cobra.Command) (*objectstore.Client,
 		return nil, markUsageError(err)
 	}
 	options := objectstore.Options{
-		CAFile: cmp.Or(command.Flag(f.name+"-ca-file").Value.String(),
-			getFlagOrVariable(command, "store-ca-file", "BILBERRY_STORE_CA_FILE")),
+		CAFile:          command.Flag(f.name + "-ca-file").Value.String(),
 		AccessKeyID:     strings.TrimSpace(os.Getenv(keyID)),
 		SecretAccessKey: secretAccessKey,
 	}
@@ -79,5 +78,5 @@ func (f secondStoreFlag) openStore(command *cobra.Command) (*objectstore.Client,
 			options.AccessKeyID, options.SecretAccessKey = credentials.AccessKeyID, credentials.SecretAccessKey
 		}
 	}
-	return objectstore.Open(command.Context(), secondURL, options)
+	return openStoreURL(command, f.name, secondURL, options)
 }

@@ -25,7 +25,6 @@ func openStore(command *cobra.Command) (*objectstore.Client, error) {
 
 func openStoreWithOptions(command *cobra.Command, options objectstore.Options) (*objectstore.Client, error) {
 	storeURL := getFlagOrVariable(command, "store", "BILBERRY_STORE_URL")
-	options.CAFile = getFlagOrVariable(command, "store-ca-file", "BILBERRY_STORE_CA_FILE")
 	dev, err := readDevCluster("store", "BILBERRY_STORE_URL")
 	if storeURL == "" && err != nil {
 		return nil, err
@@ -36,5 +35,13 @@ func openStoreWithOptions(command *cobra.Command, options objectstore.Options) (
 	} else if _, err := objectstore.ParseURL(storeURL); err != nil {
 		return nil, markUsageError(err)
 	}
+	return openStoreURL(command, "store", storeURL, options)
+}
+
+// openStoreURL opens storeURL, the store of the flag flagName. It adds the encryption and the default CA file to options.
+func openStoreURL(command *cobra.Command, flagName, storeURL string, options objectstore.Options) (*objectstore.Client, error) {
+	encryption := readEncryptionSetting(flagName)
+	options.ServerSideEncryption, options.KMSKeyID = encryption.Algorithm, encryption.KMSKeyID
+	options.CAFile = cmp.Or(options.CAFile, getFlagOrVariable(command, "store-ca-file", "BILBERRY_STORE_CA_FILE"))
 	return objectstore.Open(command.Context(), storeURL, options)
 }

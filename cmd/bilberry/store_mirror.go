@@ -82,6 +82,9 @@ func (f mirrorFlags) runMirror(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
+	if err := checkEncryption(command.Context(), targetFlag.name, source); err != nil {
+		return fmt.Errorf("source: %w", err)
+	}
 	running, err := mirror.New(command.Context(), source, target, options)
 	if err != nil {
 		return err

@@ -86,6 +86,9 @@ func (f promoteFlags) runPromotion(command *cobra.Command) error {
 	if target.Store, err = targetFlag.openStore(command); err != nil {
 		return err
 	}
+	if err := checkEncryption(command.Context(), targetFlag.name, source.Store); err != nil {
+		return err
+	}
 	ctx, stopProgressBar := startProgressBar(command)
 	report, err := storemove.Promotion{Source: source, Target: target, StopTimeout: f.stopTimeout, IsDryRun: f.isDryRun}.Run(ctx)
 	if stopProgressBar(); err != nil {
@@ -125,13 +128,13 @@ func addStoreURL(command *cobra.Command, addedURL string, isForced bool) (report
 	if _, err := objectstore.ParseURL(addedURL); err != nil {
 		return report, markUsageError(err)
 	}
-	options := objectstore.Options{CAFile: getFlagOrVariable(command, "store-ca-file", "BILBERRY_STORE_CA_FILE")}
+	var options objectstore.Options
 	sourceURL := getFlagOrVariable(command, "store", "BILBERRY_STORE_URL")
 	if dev, _ := readDevCluster("store", "BILBERRY_STORE_URL"); sourceURL == "" || sourceURL == dev.Store.URL {
 		options.AccessKeyID, options.SecretAccessKey = dev.Store.AccessKeyID, dev.Store.SecretAccessKey
 	}
 	added := storemove.Bucket{URL: addedURL}
-	if added.Store, err = objectstore.Open(command.Context(), addedURL, options); err != nil {
+	if added.Store, err = openStoreURL(command, "store", addedURL, options); err != nil {
 		return report, err
 	}
 	if isForced {

@@ -41,6 +41,11 @@ With a mirror as --store and the original as --from, it repairs the mirror.
 		if repair.From, err = originFlag.openStore(command); err != nil {
 			return err
 		}
+		if !*isDryRun {
+			if err := checkEncryption(command.Context(), "store", repair.Store, repair.From); err != nil {
+				return err
+			}
+		}
 		if repair.Tenants, err = resolveRepairedTenants(command.Context(), repair, *tenants); err != nil {
 			return err
 		}

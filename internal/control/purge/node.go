@@ -44,6 +44,7 @@ func (s *Service) eraseLocally(ctx context.Context, id chain.TenantID) (chain.St
 			return failure.Errorf(failure.Conflict, "the manifest of tenant %s records no purge", id)
 		}
 		s.Known.addTenant(id)
+		s.EraseOperations(tombstone.Manifest)
 		return s.Tenants.EraseCopies(ctx, tombstone)
 	})
 	if err == nil {

@@ -50,6 +50,8 @@ type Options struct {
 	Logs       *replication.Service
 	Streams    *stream.Eraser
 	Known      *KnownTenants
+	// EraseOperations discards what the API remembers of the calls to the tenant of tombstone.
+	EraseOperations func(tombstone *manifest.Manifest)
 }
 
 // Service runs purges, and this node's part of the purges that other nodes run.

@@ -15,6 +15,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/datadir"
@@ -51,6 +52,8 @@ type Options struct {
 	StoreURL string
 	Binding  *datadir.Binding
 	Location *peer.Location
+	// Encryption is that of the node's uploads.
+	Encryption clusterrecord.Encryption
 	// FoundingDelay is how long a bucket must stay without a cluster before an empty disk founds one.
 	FoundingDelay time.Duration
 	Clock         func() chain.Time
@@ -76,6 +79,8 @@ type Watch struct {
 	mutex contextutil.Mutex
 	// unclaimedCheckCount is the number of consecutive checks that have found no cluster in the bucket.
 	unclaimedCheckCount int
+	// hasStoredEncryption is set once the record has had Options.Encryption. Nodes with different settings each write theirs once.
+	hasStoredEncryption bool
 }
 
 // NewWatch returns a Watch that has refused nothing yet.
@@ -185,6 +190,7 @@ func (w *Watch) checkOnce(ctx context.Context, applicant applicant, nodes []stri
 		w.options.GetFleet().AddKnownNodes(stored.Nodes)
 		w.options.ReportStoreLoss()
 	}
+	w.hasStoredEncryption = w.hasStoredEncryption || stored.Encryption == w.options.Encryption
 	w.accept(stored.Record)
 	return nil
 }
@@ -228,16 +234,20 @@ func (w *Watch) RaiseMinFormat(ctx context.Context, format int) error {
 	return w.check(ctx, applicant{storeURL: w.options.StoreURL, hasJoined: true}, nil, nil)
 }
 
-// addEntries makes the record have w.minFormat, storeURL and nodes[0]. It adds the other nodes in the same swap,
-// so that the nodes of a large cluster that start at once need only a few.
+// addEntries makes the record have w.minFormat, the encryption, storeURL and nodes[0]. It adds the other nodes in the
+// same swap, so that the nodes of a large cluster that start at once need only a few.
 func (w *Watch) addEntries(
 	ctx context.Context, stored clusterrecord.Stored, storeURL string, nodes []string,
 ) (clusterrecord.Stored, error) {
 	next := stored.Record
 	next.MinFormat = max(next.MinFormat, int(w.minFormat.Load()))
+	if !w.hasStoredEncryption && next.MinFormat >= formatgate.EvidenceFormat {
+		next.Encryption = w.options.Encryption
+	}
+	isUnchanged := next.MinFormat == stored.MinFormat && next.Encryption == stored.Encryption
 	if !next.HasURL(storeURL) {
 		next.URLs = append(slices.Clone(next.URLs), storeURL)
-	} else if next.MinFormat == stored.MinFormat && (len(nodes) == 0 || slices.Contains(next.Nodes, nodes[0])) {
+	} else if isUnchanged && (len(nodes) == 0 || slices.Contains(next.Nodes, nodes[0])) {
 		return stored, nil
 	}
 	next.Nodes = slices.Concat(next.Nodes, nodes)

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"slices"
 
@@ -28,6 +29,9 @@ func (h *Handler) serveDiff(c *gateway.Call, tenant Tenant) error {
 	}
 	err = tenant.ReadDiff(c.GetContext(), query, func(page adminapi.DiffPage) error {
 		details := gateway.AuditDetails{"tenant_id": tenant.ID(), "from_txid": page.From.Txid, "to_txid": page.To.Txid}
+		if query.Table != "" {
+			details["table"] = fmt.Sprintf("%.200s", query.Table)
+		}
 		if err := h.readAuditor.RecordRead(c, details); err != nil {
 			return err
 		}

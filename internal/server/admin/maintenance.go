@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"fmt"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/failure"
@@ -28,8 +29,24 @@ func (h *Handler) serveVerify(c *gateway.Call, tenant Tenant) error {
 	if body.FromTxid != nil && body.ToTxid != nil && *body.FromTxid > *body.ToTxid {
 		return failure.Errorf(failure.InvalidRequest, "from_txid is %d, expected at most to_txid %d", *body.FromTxid, *body.ToTxid)
 	}
-	return h.operations.Run(c, func(ctx context.Context) (any, error) {
-		result, err := tenant.Verify(ctx, body)
+	// With a manifest, the call changes which commits the tenant's history has.
+	hasManifest := len(body.Manifest) > 0
+	if hasManifest {
+		if err := h.gateway.CheckRole(c, admin); err != nil {
+			return fmt.Errorf("verify with a manifest: %w", err)
+		}
+	}
+	return h.operations.Run(c, func(ctx context.Context) (_ any, err error) {
+		var result adminapi.VerifyResult
+		verify := func() (err error) {
+			result, err = tenant.Verify(ctx, body)
+			return err
+		}
+		if hasManifest {
+			err = h.gateway.AuditLog.RunAudited(c, gateway.AuditDetails{"tenant_id": tenant.ID(), "manifest_bytes": len(body.Manifest)}, verify)
+		} else {
+			err = verify()
+		}
 		for index := range result.Damaged {
 			damaged := &result.Damaged[index]
 			damaged.Key, damaged.Message = h.gateway.ConvertKey(damaged.Key, damaged.Message)

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"fmt"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/server/gateway"
@@ -15,8 +16,15 @@ func (h *Handler) serveRestore(c *gateway.Call, tenant Tenant) error {
 	if keepDeleted && tenant.IsDeleted() {
 		return gateway.NewDeletedError(c.TenantName)
 	}
+	// An undeletion revives the tenant's tokens, and only the role that deletes can undo it.
+	if tenant.IsDeleted() {
+		if err := h.gateway.CheckRole(c, admin); err != nil {
+			return fmt.Errorf("undelete tenant %q: %w", c.TenantName, err)
+		}
+	}
+	mayUndelete := c.Identity.GetRole().Includes(admin) && !keepDeleted
 	return h.serveReplacement(c, tenant, func(ctx context.Context, parameters adminapi.RestoreParameters) (adminapi.RestoreResult, error) {
-		parameters.MayUseDeleted = parameters.MayUseDeleted && !keepDeleted
+		parameters.MayUseDeleted = mayUndelete
 		outcome, err := tenant.Restore(ctx, parameters)
 		return outcome, h.explainPointError(ctx, c, parameters.Point, err)
 	})

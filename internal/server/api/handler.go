@@ -22,6 +22,7 @@ import (
 	"bilberry.dev/bilberry/internal/server/gateway"
 	"bilberry.dev/bilberry/internal/server/operation"
 	"bilberry.dev/bilberry/internal/server/sqlapi"
+	"bilberry.dev/bilberry/internal/store/clusterrecord"
 	"bilberry.dev/bilberry/internal/store/layout"
 )
 
@@ -51,6 +52,7 @@ type Options struct {
 	Membership   *cluster.Membership
 	BucketKey    func(key string) string
 	RepeatedStop <-chan struct{}
+	GetCluster   func() *clusterrecord.Record
 	// Metrics, if not nil, serves /metrics and observes every request.
 	Metrics Metrics
 	// Console, if not nil, serves /console/ and does its own authentication.
@@ -82,7 +84,7 @@ func NewHandler(options Options) *Handler {
 		Audit:  auditLog,
 		Router: options.Backend, Config: options.Config, Clock: options.Clock, FS: options.FS,
 		Resources: options.Resources, Scheduler: options.Scheduler, Membership: options.Membership,
-		BucketKey: options.BucketKey, Metrics: options.Metrics, RepeatedStop: options.RepeatedStop,
+		BucketKey: options.BucketKey, Metrics: options.Metrics, RepeatedStop: options.RepeatedStop, GetCluster: options.GetCluster,
 	})
 	h := &Handler{
 		Gateway: entry, SQL: sqlapi.NewHandler(entry), Operations: operation.NewRunner(entry, options.Backend),

@@ -15,6 +15,8 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/formatgate"
+	"bilberry.dev/bilberry/internal/store/clusterrecord"
 )
 
 const (
@@ -35,11 +37,16 @@ type claims struct {
 	ShareID   chain.TenantID  `json:"share_id,omitzero"`
 	Ancestors []Ancestor      `json:"ancestors,omitempty"`
 	Holder    Holder          `json:"holder,omitzero"`
+	// Cluster is zero in a token that was issued before format 6.
+	Cluster clusterrecord.Issuer `json:"cluster,omitzero"`
 }
 
 // Authenticator verifies the admin token, the cluster secret and tenant tokens.
 // It is safe for concurrent use.
 type Authenticator struct {
+	// GetCluster, if not nil, returns the record of the node's cluster. That is nil only before the node can serve a tenant.
+	GetCluster func() *clusterrecord.Record
+
 	adminDigest   digest
 	clusterDigest digest
 	clock         clock.Clock
@@ -68,7 +75,7 @@ func (a *Authenticator) IsClusterSecret(secret string) bool {
 	return secret != "" && isEqual(hashToken(secret), a.clusterDigest)
 }
 
-// Authenticate checks the signature and expiry of token. Only the tenant's owner
+// Authenticate checks the signature, cluster and expiry of token. Only the tenant's owner
 // can check revocation, with Identity.CheckTenant.
 func (a *Authenticator) Authenticate(token string) (Identity, error) {
 	if token == "" {
@@ -86,11 +93,22 @@ func (a *Authenticator) Authenticate(token string) (Identity, error) {
 		}
 		a.verified.Add(tokenDigest, identity)
 	}
+	if cluster := a.findCluster(); cluster != nil && identity.issuer.ClusterID != "" && !cluster.AcceptsIssuer(identity.issuer) {
+		return Identity{}, failure.Errorf(failure.Unauthorized, "the token was issued by cluster %s, which is neither this cluster nor one from which it was recovered",
+			identity.issuer.ClusterID)
+	}
 	if identity.ExpiresAt != nil && !a.clock.Now().AsTime().Before(*identity.ExpiresAt) {
 		return Identity{}, failure.Errorf(failure.Unauthorized, "token %s expired at %s",
 			cmp.Or(identity.TokenID, identity.Holder.TokenID), identity.ExpiresAt.Format(time.RFC3339))
 	}
 	return identity, nil
+}
+
+func (a *Authenticator) findCluster() *clusterrecord.Record {
+	if a.GetCluster == nil {
+		return nil
+	}
+	return a.GetCluster()
 }
 
 // ParseToken returns the identity of a correctly signed tenant token, expired or not.
@@ -111,7 +129,7 @@ func (a *Authenticator) ParseToken(token string) (Identity, error) {
 }
 
 func (c claims) getIdentity() Identity {
-	identity := Identity{TokenID: c.ID, Grant: Grant{
+	identity := Identity{TokenID: c.ID, issuer: c.Cluster, Grant: Grant{
 		Tenant: c.Tenant, TenantName: c.Subject, Access: c.Access, Epoch: c.Epoch, ShareName: c.Share, ShareID: c.ShareID,
 		Ancestors: c.Ancestors, Holder: c.Holder,
 	}}
@@ -129,6 +147,10 @@ func (a *Authenticator) IssueToken(grant Grant) (adminapi.Token, error) {
 	payload := claims{
 		RegisteredClaims: jwt.RegisteredClaims{Issuer: issuer, Subject: grant.TenantName, ID: newTokenID(grant.Tenant)},
 		Tenant:           grant.Tenant, Access: grant.Access, Epoch: grant.Epoch, Ancestors: grant.Ancestors, Holder: grant.Holder,
+	}
+	// Before that format, a mirror or a recovery may drop the ancestors of a cluster, which would end their tokens.
+	if cluster := a.findCluster(); cluster != nil && cluster.MinFormat >= formatgate.EvidenceFormat {
+		payload.Cluster = cluster.GetIssuer()
 	}
 	if grant.ShareName != grant.TenantName {
 		payload.Share = grant.ShareName

@@ -9,6 +9,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/clusterrecord"
 )
 
 // accessLevels is in increasing order of rights.
@@ -39,9 +40,11 @@ type Grant struct {
 // Identity is an authenticated caller: an administrator, or the holder of a tenant or agent token.
 type Identity struct {
 	// Admin is set for the admin token and for a staff token of any role, which are limited to no tenant. They have no TokenID.
+	// It says nothing about what the caller may do: GetRole does.
 	Admin   bool
 	TokenID string
 	Grant
+	issuer clusterrecord.Issuer
 }
 
 // String names the caller in the audit log.

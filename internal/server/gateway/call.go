@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/base/timeslice"
 	"bilberry.dev/bilberry/internal/control/peer"
@@ -41,6 +42,8 @@ type Call struct {
 	Endpoint *Endpoint
 	// TenantName is the name in the path, if the route has one.
 	TenantName string
+	// TenantID is set once the tenant's owner serves the call.
+	TenantID chain.TenantID
 	// resolvedName is the name of the tenant whose id TenantName has.
 	resolvedName string
 	// PointText is what follows NAME@ in the path of a SQL route, or nil.

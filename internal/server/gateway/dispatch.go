@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/inbound"
 	"bilberry.dev/bilberry/internal/control/peer"
@@ -105,7 +106,13 @@ func (g *Gateway) AuthenticateCall(c *Call) (err error) {
 			return err
 		}
 	}
-	if err = c.Identity.CheckRole(c.Endpoint.Role); err != nil {
+	return g.CheckRole(c, c.Endpoint.Role)
+}
+
+// CheckRole refuses a staff token whose role does not include required, and records that in the audit log.
+func (g *Gateway) CheckRole(c *Call, required adminapi.Role) error {
+	err := c.Identity.CheckRole(required)
+	if err != nil {
 		g.AuditLog.recordRefusal(c, err)
 	}
 	return err

@@ -16,6 +16,7 @@ import (
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/server/auth"
+	"bilberry.dev/bilberry/internal/store/clusterrecord"
 )
 
 // Options holds the dependencies of a Gateway.
@@ -40,6 +41,8 @@ type Options struct {
 	Metrics RequestObserver
 	// Once RepeatedStop is closed, WaitForRunningCalls returns.
 	RepeatedStop <-chan struct{}
+	// GetCluster is auth.Authenticator.GetCluster.
+	GetCluster func() *clusterrecord.Record
 }
 
 // RequestObserver counts requests. A route is a name from a fixed set.
@@ -89,6 +92,7 @@ func New(options Options) *Gateway {
 		mux:          http.NewServeMux(),
 		tokenChecks:  newTokenChecks(),
 	}
+	g.Authenticator.GetCluster = options.GetCluster
 	g.Lifetime, g.endLifetime = context.WithCancel(context.Background())
 	g.AuditLog = AuditLog{Log: options.Audit, lifetime: g.Lifetime, refusalRates: NewRateTable[string](auditedRefusalRate, auditedRefusalBurst)}
 	g.Hijacked = task.NewGroup(g.Lifetime)

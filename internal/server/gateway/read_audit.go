@@ -25,10 +25,11 @@ func (g *Gateway) NewReadAuditor() *ReadAuditor {
 	return &ReadAuditor{gateway: g, recordTimes: recordTimes}
 }
 
-// RecordRead writes a record unless the caller has a recent one with the same details. An error refuses the read.
+// RecordRead writes a record unless the caller has a recent one with the same details. Every read of
+// a staff member is recorded. An error refuses the read.
 func (a *ReadAuditor) RecordRead(c *Call, details AuditDetails) error {
 	read := fmt.Sprint(c.Identity.String(), details)
-	if recordTime, _ := a.recordTimes.Get(read); time.Since(recordTime) < readAuditInterval {
+	if recordTime, _ := a.recordTimes.Get(read); time.Since(recordTime) < readAuditInterval && !c.Identity.HasHolder() {
 		return nil
 	}
 	if err := a.gateway.Limits.CheckAuditRate(c); err != nil {

@@ -59,7 +59,7 @@ func (g *Gateway) serveLocally(c *Call, tenant Tenant, serve tenantHandler) erro
 	if err := c.admitToTenant(tenant); err != nil {
 		return err
 	}
-	if c.Endpoint.isSQL() {
+	if c.TenantID = tenant.ID(); c.Endpoint.isSQL() {
 		return serve(c, tenant)
 	}
 	// Apart from past SQL, a token's calls are audited unless they only read or continue an agent's session.

@@ -40,6 +40,7 @@ import (
 	"bilberry.dev/bilberry/internal/server/console"
 	"bilberry.dev/bilberry/internal/server/gateway"
 	"bilberry.dev/bilberry/internal/server/metrics"
+	"bilberry.dev/bilberry/internal/server/operation"
 	"bilberry.dev/bilberry/internal/store/blockcache"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
@@ -89,8 +90,9 @@ type node struct {
 	repeatedStop  <-chan struct{}
 	usage         *usage.Service
 	verifications *verificationlog.Log
-	// requestLimits is set before the first epoch starts.
+	// requestLimits and operations are set before the first epoch starts.
 	requestLimits *gateway.Limits
+	operations    *operation.Runner
 
 	current atomic.Pointer[runningEpoch]
 	// lastTenants is the latest Manager, even if it is closed.
@@ -277,11 +279,12 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 		RepeatedStop: n.repeatedStop,
 		Membership:   n.membership,
 		BucketKey:    n.store.BucketKey,
+		GetCluster:   n.binding.GetClusterRecord,
 		Metrics:      metrics.NewExporter(n.collectMetrics),
 		Console:      console.NewHandler(console.Options{API: serveAPI, AdminToken: n.config.AdminToken, ClusterSecret: n.config.ClusterSecret}),
 	})
 	defer publicHandler.Close()
-	n.requestLimits = publicHandler.Gateway.Limits
+	n.requestLimits, n.operations = publicHandler.Gateway.Limits, publicHandler.Operations
 	closer := &connectionCloser{Handler: n.addPeerRoutes(publicHandler)}
 	server := &http.Server{
 		Handler: closer, MaxHeaderBytes: maxHeaderBytes,

@@ -5,6 +5,7 @@ import (
 	"bilberry.dev/bilberry/internal/control/storeguard"
 	"bilberry.dev/bilberry/internal/control/storeloss"
 	"bilberry.dev/bilberry/internal/control/tenant"
+	"bilberry.dev/bilberry/internal/store/clusterrecord"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
@@ -12,6 +13,7 @@ func (n *node) newRecordWatch(store objectstore.Store) *storeguard.Watch {
 	return storeguard.NewWatch(storeguard.Options{
 		Store: store, StoreURL: n.config.StoreURL, Binding: n.binding, Location: n.location,
 		FoundingDelay: n.config.FoundingDelay, Clock: n.clock.Now,
+		Encryption:      clusterrecord.Encryption{Algorithm: n.config.StoreEncryption, KMSKeyID: n.config.StoreKMSKeyID},
 		GetFleet:        func() storeguard.Fleet { return n.membership },
 		ReportStoreLoss: func() { n.router.ReportStoreLoss() },
 	})

@@ -57,6 +57,11 @@ func (r *Runner) ListEndpoints() []gateway.Endpoint {
 // AwaitOperations returns once the operations that are now running have finished.
 func (r *Runner) AwaitOperations() { r.operations.awaitOperations() }
 
+// EraseOperations discards the outcomes of the operations on the purged tenant of tombstone, also of the running ones.
+func (r *Runner) EraseOperations(tombstone *manifest.Manifest) {
+	r.operations.eraseOperations(tombstone)
+}
+
 // Func does the work of a long call and returns its response body.
 type Func func(ctx context.Context) (any, error)
 

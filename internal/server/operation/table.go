@@ -10,7 +10,9 @@ import (
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/server/auth"
 	"bilberry.dev/bilberry/internal/server/gateway"
 )
@@ -25,16 +27,30 @@ const (
 type operation struct {
 	creator auth.Identity
 	scope   gateway.Scope
-	done    chan struct{}
+	// tenant is zero if no owner has served the call, as for a creation.
+	tenant chain.TenantID
+	done   chan struct{}
 
 	mutex sync.Mutex
 	state adminapi.Operation
+	// isErased is set once the tenant is purged. The outcome, which may have the keys of rows, is then errErased.
+	isErased bool
 }
+
+var errErased = failure.Errorf(failure.TenantNotFound, "the outcome of the operation was erased by the purge of its tenant")
 
 func (o *operation) getState() adminapi.Operation {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	return o.state
+}
+
+func (o *operation) eraseOutcome() {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.isErased = true; o.state.FinishedAt != nil {
+		o.state.State, o.state.Result, o.state.Error = adminapi.OperationFailed, nil, errErased
+	}
 }
 
 func (o *operation) setProgress(phase string, completedBytes, totalBytes int64) {
@@ -46,6 +62,9 @@ func (o *operation) setProgress(phase string, completedBytes, totalBytes int64) 
 func (o *operation) setOutcome(result json.RawMessage, err *failure.Error) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
+	if o.isErased {
+		result, err = nil, errErased
+	}
 	o.state.State, o.state.Result, o.state.Error, o.state.FinishedAt = adminapi.OperationSucceeded, result, err, new(time.Now().UTC())
 	if err != nil {
 		o.state.State = adminapi.OperationFailed
@@ -53,9 +72,10 @@ func (o *operation) setOutcome(result json.RawMessage, err *failure.Error) {
 	close(o.done)
 }
 
-// isVisibleTo admits the creating token, which may since have been revoked, and the roles that read rows, which a result may have.
+// isVisibleTo admits the creating token, which may since have been revoked, and the admin token.
+// No staff token reads another's result, which may have rows or a new token, and whose reading is not audited.
 func (o *operation) isVisibleTo(identity auth.Identity) bool {
-	return identity.GetRole().Includes(adminapi.RoleSupport) || identity.String() == o.creator.String()
+	return identity.GetRole() == adminapi.RoleRoot || identity.String() == o.creator.String()
 }
 
 // operationTable holds the running operations of a node and the most recently finished ones.
@@ -80,7 +100,7 @@ func getOperationNode(operationID string) string {
 }
 
 func (t *operationTable) addOperation(c *gateway.Call) *operation {
-	added := &operation{creator: c.Identity, scope: c.GetScope(), done: make(chan struct{}), state: adminapi.Operation{
+	added := &operation{creator: c.Identity, scope: c.GetScope(), tenant: c.TenantID, done: make(chan struct{}), state: adminapi.Operation{
 		ID: rand.Text() + "-" + t.node, Kind: c.Endpoint.Name, Tenant: c.TenantName,
 		State: adminapi.OperationRunning, StartedAt: time.Now().UTC(),
 	}}
@@ -110,6 +130,19 @@ func (t *operationTable) finishOperation(finished *operation, result json.RawMes
 	delete(t.operations, evicted.getState().ID)
 	if t.finishedCounts[evicted.scope]--; t.finishedCounts[evicted.scope] == 0 {
 		delete(t.finishedCounts, evicted.scope)
+	}
+}
+
+// eraseOperations keeps the receipt of a purge, which has no data.
+func (t *operationTable) eraseOperations(tombstone *manifest.Manifest) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, candidate := range t.operations {
+		state := candidate.getState()
+		isCreation := state.Kind == "create" && state.Tenant == tombstone.Name && chain.TimeOf(state.StartedAt) <= tombstone.DeletedAt
+		if candidate.tenant == tombstone.Tenant || isCreation {
+			candidate.eraseOutcome()
+		}
 	}
 }
 

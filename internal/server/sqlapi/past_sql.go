@@ -41,13 +41,14 @@ func (h *Handler) bindPoint(c *gateway.Call, tenant Tenant, target *hrana.Target
 	pointID := sha256.Sum256(append(target.Tenant[:], point.String()...))
 	target.ReadOnly, target.Tenant, target.Ownership = true, chain.TenantID(pointID[:]), nil
 	target.OpenSession = func(ctx context.Context) (*engine.Session, error) { return tenant.OpenPastSession(ctx, point) }
-	if !h.isAudited(c) {
-		target.AdmitToSession = func() error { return h.auditPastAccess(c, tenant, point) }
-	}
+	target.AdmitToSession = func() error { return h.auditPastAccess(c, tenant, point) }
 	return nil
 }
 
 // auditPastAccess does not record every request, because drivers send one for each statement.
 func (h *Handler) auditPastAccess(c *gateway.Call, tenant Tenant, point chain.Point) error {
+	if h.isAudited(c) {
+		return nil // The record of each statement names the point.
+	}
 	return h.readAuditor.RecordRead(c, gateway.AuditDetails{"tenant_id": tenant.ID(), "point": point.String()})
 }

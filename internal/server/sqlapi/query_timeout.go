@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/server/client"
 	"bilberry.dev/bilberry/internal/server/gateway"
@@ -19,8 +20,8 @@ func applyQueryTimeout(ctx context.Context, c *gateway.Call) (context.Context, e
 	if value == "" {
 		return ctx, nil
 	}
-	if !c.Identity.Admin {
-		return nil, failure.Errorf(failure.Forbidden, "the header %s needs the admin token", client.QueryTimeoutHeader)
+	if !c.Identity.GetRole().Includes(adminapi.RoleAdmin) {
+		return nil, failure.Errorf(failure.Forbidden, "the header %s needs the admin token or the role admin", client.QueryTimeoutHeader)
 	}
 	timeout, err := time.ParseDuration(value)
 	if err != nil || timeout <= 0 || timeout > maxQueryTimeout {

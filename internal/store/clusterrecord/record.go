@@ -64,6 +64,10 @@ type Record struct {
 	SuccessorURL string `json:"successor_url,omitempty"`
 	// FormerClusterID is the cluster from whose mirror or copy this one was recovered, or empty.
 	FormerClusterID string `json:"former_cluster_id,omitempty"`
+	// Ancestors (format 6) has every cluster from which this one was recovered, oldest first. It accepts their tokens.
+	Ancestors []string `json:"ancestors,omitempty"`
+	// Encryption (format 6) is the setting of the node that started last. Commands upload with no weaker one.
+	Encryption Encryption `json:"encryption,omitzero"`
 }
 
 // NewRecord returns the record of a new cluster, for Activate.
@@ -71,7 +75,10 @@ func NewRecord() Record { return Record{ClusterID: rand.Text(), StoreEpoch: 1} }
 
 // NewMirrorRecord returns the record of a mirror of r's bucket.
 func (r Record) NewMirrorRecord() Record {
-	return Record{ClusterID: r.ClusterID, StoreEpoch: r.StoreEpoch, State: StateMirror, MinFormat: r.MinFormat}
+	return Record{
+		ClusterID: r.ClusterID, StoreEpoch: r.StoreEpoch, State: StateMirror, MinFormat: r.MinFormat,
+		Ancestors: r.Ancestors, Encryption: r.Encryption,
+	}
 }
 
 // NewPromotedRecord returns the record with which r's cluster continues in another bucket, for Activate.
@@ -84,7 +91,8 @@ func (r Record) NewPromotedRecord() Record {
 func (r Record) NewRecoveryRecord() Record {
 	return Record{
 		ClusterID: rand.Text(), StoreEpoch: max(r.StoreEpoch, 1) + 1, State: StateRecovering,
-		MinFormat: r.MinFormat, FormerClusterID: r.ClusterID,
+		MinFormat: max(r.MinFormat, formatgate.EvidenceFormat), FormerClusterID: r.ClusterID,
+		Ancestors: r.listLineage(), Encryption: r.Encryption,
 	}
 }
 
