@@ -3,18 +3,24 @@ GO ?= go
 TEST_FLAGS ?= -count=1 -timeout 75m
 
 .DEFAULT_GOAL := build
-.PHONY: build test test-race lint help
+.PHONY: build test test-packages test-race lint help
 
 build: ## Build ./bilberry
 	$(GO) build -o bilberry ./cmd/bilberry
 
+# Tests with real timeouts fail on a saturated machine. So few of them run at once, the fault campaign runs alone,
+# and the scenarios, whose time is simulated, get only the CPU time that the others leave.
 test: ## Run the tests
-	$(GO) test $(TEST_FLAGS) $(filter-out %/test/lifecycle,$(shell $(GO) list ./...))
-	$(MAKE) test-scenarios test-seeds
+	$(MAKE) --jobs 2 --keep-going test-packages test-scenarios SCENARIO_PREFIX='nice -n 19'
+	$(GO) test $(TEST_FLAGS) ./test/campaign
+	$(MAKE) test-seeds
 
-# Each package uses several cores. All at once, they starve the tests with real timeouts, such as a node's probes.
+test-packages:
+	$(GO) test -p 4 $(TEST_FLAGS) ./cmd/... ./internal/...
+	$(GO) test -p 2 $(TEST_FLAGS) $(filter-out %/test/lifecycle %/test/campaign,$(shell $(GO) list ./test/...))
+
 test-race: ## Run the tests of the internal packages with the race detector (needs a C compiler)
-	$(GO) test -race -p 6 $(TEST_FLAGS) ./internal/...
+	$(GO) test -race -p 3 $(TEST_FLAGS) ./internal/...
 
 lint: ## Run go vet and golangci-lint
 	$(GO) vet ./...

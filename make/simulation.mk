@@ -11,7 +11,7 @@ build-simulation: replay-overlay ## Build SIMULATION_BINARY, in which every seed
 	@$(GO) test -c -o $(SIMULATION_BINARY) $(REPLAY_FLAGS) ./internal/tools/simulation
 
 test-scenarios: replay-overlay ## Run test/lifecycle with the schedule of SCENARIO_SEED, and SCENARIO_FLAGS such as -run NAME
-	BILBERRY_SCENARIO_SEED=$(SCENARIO_SEED) $(GO) test $(TEST_FLAGS) $(REPLAY_FLAGS) ./test/lifecycle $(SCENARIO_FLAGS)
+	BILBERRY_SCENARIO_SEED=$(SCENARIO_SEED) $(SCENARIO_PREFIX) $(GO) test $(TEST_FLAGS) $(REPLAY_FLAGS) ./test/lifecycle $(SCENARIO_FLAGS)
 
 test-seeds: build-simulation ## Simulate seeds 1 to 200, with the same result in every run of one commit
 	$(SIMULATION_BINARY) -test.v -test.run='^TestSeeds$$' $(SIMULATION_FLAGS)

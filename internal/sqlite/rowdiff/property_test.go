@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,6 +21,11 @@ var (
 	seedCount = flag.Uint64("seed-count", 16, "the number of seeds of the random tests")
 )
 
+// A history with pages of largePageSize takes about 1 GB of memory, so largeHistoryMutex admits one at a time.
+const largePageSize = 16 << 10
+
+var largeHistoryMutex sync.Mutex
+
 // forEachRandomPair calls check for pairs of states of a random history: adjacent, distant and reversed ones.
 func forEachRandomPair(t *testing.T, check func(t *testing.T, history *database, fromIndex, toIndex int)) {
 	const transactionCount, pairCount = 60, 16
@@ -27,8 +33,14 @@ func forEachRandomPair(t *testing.T, check func(t *testing.T, history *database,
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			random, history := rand.New(rand.NewPCG(seed, 2)), openDatabase(t, nil)
+			pageSize := 512 << min(random.IntN(8), random.IntN(10))
+			if pageSize >= largePageSize {
+				largeHistoryMutex.Lock()
+				defer largeHistoryMutex.Unlock()
+			}
+			defer func() { history.images = nil }()
 			history.commit(fmt.Sprintf("PRAGMA page_size=%d; PRAGMA auto_vacuum=%d; PRAGMA encoding='%s'; PRAGMA secure_delete=%d; CREATE TABLE initial(a)",
-				512<<min(random.IntN(8), random.IntN(10)), random.IntN(3), []string{"UTF-8", "UTF-8", "UTF-16le", "UTF-16be"}[random.IntN(4)], random.IntN(2)))
+				pageSize, random.IntN(3), []string{"UTF-8", "UTF-8", "UTF-16le", "UTF-16be"}[random.IntN(4)], random.IntN(2)))
 			nextTransaction := sqlgen.NewRich(seed, sqlgen.RichOptions{}).NextTransaction
 			if seed%4 == 3 {
 				nextTransaction = sqlgen.New(seed).NextTransaction
