@@ -1,11 +1,13 @@
 # t62. Overlapping switches stop the deletion of expired history
 
-**Found by:** an independent tester, from a reading of `PlanExpiry`.
+**Found by:** an independent tester.
 
-**Symptom:** A tenant [switched](../rewind-switch.md) every minute to the state that the previous switch had replaced. After three retention periods its oldest generation was still that of txid 0. Points expired on time, and nothing was lost.
+**Symptom:** A tenant [switched](../rewind-switch.md) every minute to the state that the previous switch had replaced. After three retention periods its oldest generation was still that of txid 0 (C15).
 
-**Cause:** No generation between a switch's target and its txid may become the oldest. If those ranges overlap, every generation is in one, up to the last switch.
+**Cause:** No generation between a switch's target and its txid could become the oldest. If those ranges overlap, every generation is in one.
 
-**Open.** A fix must let a switch outlive its target once the switch itself is past retention. Expiry would have to read that switch's snapshot first, as it reads the oldest one ([j2](j2-expiry-kept-an-unread-snapshot.md)). Plans, lost ranges and `cluster recover` would have to accept a target that is gone.
+**Fix:** A switch that has its snapshot, and is old enough to be the oldest generation itself, may lose its target. Its snapshot then has the rules of the oldest one: expiry and the collector read it first, a repair rebuilds it from the garbage, and its loss is listed. A younger switch keeps its target.
 
-**Test:** `TestHistoryExpiresWhileEachSwitchGoesBackBeyondThePreviousOne` is expected to fail, and checks that deletion resumes.
+**Cost:** None. A switch that 0.5 has superseded has no snapshot, and keeps its target until it expires.
+
+**Test:** `TestHistoryExpiresWhileEachSwitchGoesBackBeyondThePreviousOne`, `TestSwitchWhoseTargetHasExpiredRebuildsOrListsItsDamagedSnapshot`.

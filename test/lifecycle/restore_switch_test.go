@@ -14,7 +14,6 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/store/catalog"
-	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 )
@@ -385,9 +384,6 @@ func TestHistoryExpiresWhileEachSwitchGoesBackBeyondThePreviousOne(t *testing.T)
 			}
 			return nil
 		}
-		knownbug.ExpectFailure(f.t, "t62", "is still stored", checkExpiry())
-
-		time.Sleep(settings.Retention)
-		f.waitUntil(checkExpiry)
+		require.NoError(f.t, checkExpiry())
 	})
 }

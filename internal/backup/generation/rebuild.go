@@ -13,8 +13,8 @@ import (
 	"bilberry.dev/bilberry/internal/format/manifest"
 )
 
-// RebuildOldestSnapshot replaces the oldest generation's snapshot if it is marked as damaged and its base has another
-// path: through the source of a fork, or through expired generations that are not deleted yet. Neither path lasts.
+// RebuildOldestSnapshot replaces the first snapshot of verify.ReadRootGenerations that is marked as damaged and whose base has
+// another path: through the source of a fork, or through expired generations that are not deleted yet. Neither path lasts.
 // An empty base is regenerated. The caller excludes the orphan sweep and the jobs that write archives.
 func (s *Snapshotter) RebuildOldestSnapshot(ctx context.Context) error {
 	m := s.Committer.Manifest()
@@ -27,7 +27,7 @@ func (s *Snapshotter) RebuildOldestSnapshot(ctx context.Context) error {
 	}
 	path := manifest.Manifest{
 		Tenant: m.Tenant, Name: m.Name, PageSize: m.PageSize, Owner: m.Owner, Compacted: m.Compacted,
-		Generations: append(expired, manifest.Generation{ID: oldest.ID, Parent: oldest.Parent, Base: oldest.Base}),
+		Generations: append(expired, manifest.Generation{ID: oldest.ID, Parent: oldest.Parent, Reason: oldest.Reason, Base: oldest.Base}),
 	}
 	// A key is never reused.
 	name := oldest.ID + "-" + newRandomSuffix()
@@ -90,25 +90,33 @@ func (s *Snapshotter) MayRebuildOldestSnapshot(ctx context.Context) bool {
 	return oldest != nil || err != nil
 }
 
-// findRebuildInputs returns a nil generation unless the oldest one has a damaged snapshot and another path to its base.
+// findRebuildInputs returns a nil generation unless a root generation has a damaged snapshot and another path to its base.
 func (s *Snapshotter) findRebuildInputs(
 	ctx context.Context, m *manifest.Manifest,
 ) (*manifest.Generation, []manifest.Generation, error) {
 	if !slices.ContainsFunc(m.Damaged, func(mark manifest.Damage) bool { return mark.Kind == manifest.KindSnapshot }) {
 		return nil, nil, nil
 	}
-	oldest, err := verify.ReadOldestGeneration(ctx, s.Tenant.DataStore, m)
-	if err != nil || oldest == nil || oldest.IsPending() || !m.IsSnapshotDamaged(oldest.ID) {
+	roots, _, err := verify.ReadRootGenerations(ctx, s.Tenant.DataStore, m)
+	if err != nil {
 		return nil, nil, err
 	}
-	if RegenerateEmptyBase(*oldest, m.PageSize) != nil {
-		return oldest, nil, nil
+	for _, root := range roots {
+		if root.IsPending() || !m.IsSnapshotDamaged(root.ID) {
+			continue
+		}
+		if RegenerateEmptyBase(root, m.PageSize) != nil {
+			return &root, nil, nil
+		}
+		expired, err := retention.ReadExpiredGenerations(ctx, s.Tenant.DataStore, m.Garbage, m.Held)
+		if err != nil {
+			return nil, nil, err
+		}
+		if manifest.EndsAtBaseOf(expired, root) || root.IsForkBase(m.Tenant) {
+			return &root, expired, nil
+		}
 	}
-	expired, err := retention.ReadExpiredGenerations(ctx, s.Tenant.DataStore, m.Garbage, m.Held)
-	if err != nil || (!manifest.EndsAtBaseOf(expired, *oldest) && !oldest.IsForkBase(m.Tenant)) {
-		return nil, nil, err
-	}
-	return oldest, expired, nil
+	return nil, nil, nil
 }
 
 func (s *Snapshotter) replaceSnapshot(ctx context.Context, damaged manifest.Generation, uploaded manifest.Snapshot) error {

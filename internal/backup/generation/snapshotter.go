@@ -21,6 +21,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/progress"
 	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/snapshot"
 )
 
 // maxViewFailureCount is the number of failed snapshot jobs after which a view that does not open counts as lost.
@@ -255,6 +256,16 @@ func (s *Snapshotter) storeSnapshot(ctx context.Context, generationID string) er
 		marks = append(marks, manifest.Damage{
 			Key: damage.Key, Code: damage.Code, Kind: manifest.KindSnapshot, Generation: generationID,
 		})
+	} else if generation.Reason == manifest.ReasonRewind {
+		// Without this snapshot, the commits up to the next one would depend on the old objects of the target.
+		uploaded, err := s.copyRewindBase(ctx, generation)
+		if err == nil {
+			return s.commitSnapshot(ctx, generationID, uploaded)
+		}
+		if !failure.IsDamage(err) && !errors.Is(err, snapshot.ErrSourceDamaged) {
+			return err
+		}
+		defer s.RequestVerification()
 	}
 	successorID, err := s.supersedeGeneration(ctx, generationID, marks)
 	if damage := FindRebuildDamage(err); damage != nil {

@@ -13,6 +13,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/blockcache"
 	"bilberry.dev/bilberry/internal/store/snapshot"
 )
 
@@ -48,6 +49,27 @@ func RemoveView(database Database, generationID string) {
 		slog.Warn("snapshot view could not be removed", "generation", generationID, "error", err)
 	}
 }
+
+// copyRewindBase uploads the base of generation from the objects of its target. It reads them by page, because
+// the node may have no space for a further copy of the database beside the hydrated and the retired one.
+func (s *Snapshotter) copyRewindBase(ctx context.Context, generation *manifest.Generation) (manifest.Snapshot, error) {
+	options, err := s.Tenant.BuildRestoreOptions(ctx)
+	if err != nil {
+		return manifest.Snapshot{}, err
+	}
+	options.Throttle = nil // Upload reads pages while it holds a CPU slot, so a wait for another could deadlock.
+	pages, err := s.Chain.NewReaderOf(s.Tenant.DataStore).OpenPages(ctx, generation.Base, restore.PageOptions{
+		Cache: blockcache.New(rewindCacheBytes), MayRestoreFully: true, SkipsTopPages: true, Options: options,
+	})
+	if err != nil {
+		return manifest.Snapshot{}, err
+	}
+	uploaded, err := Upload(ctx, s.Tenant, generation.ID, generation.Base, pages, s.getProgressPath(generation.ID))
+	return uploaded, errors.Join(err, pages.Close())
+}
+
+// rewindCacheBytes bounds the indexes and blocks that copyRewindBase keeps in memory.
+const rewindCacheBytes = 64 << 20
 
 // The scratch directories of uploadFromBackup. Their names are fixed, so that an attempt removes what a crash has left.
 const (

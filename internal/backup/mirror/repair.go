@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"sync"
 
@@ -191,7 +192,20 @@ func (r Repair) repairTenant(ctx context.Context, checker *objectChecker, result
 			result.NeedsVerification = true
 		}
 	}
+	result.NeedsVerification = result.NeedsVerification || m.Mirror == nil && hasReturnedHeldObject(m, isUnrepaired)
 	return nil
+}
+
+// hasReturnedHeldObject reports whether m records damage to a held object that is intact now.
+func hasReturnedHeldObject(m *manifest.Manifest, isUnrepaired map[string]bool) bool {
+	hasUnrepaired := map[string]bool{}
+	for key := range isUnrepaired {
+		hasUnrepaired[path.Dir(key)] = hasUnrepaired[path.Dir(key)] || isUnrepaired[key]
+	}
+	return slices.ContainsFunc(m.DamagedHeldKeys, func(key string) bool { return !isUnrepaired[key] }) ||
+		slices.ContainsFunc(m.Held, func(held manifest.Generation) bool {
+			return held.Superseded && held.Snapshot != nil && !hasUnrepaired[held.GetSnapshotDirectory()]
+		})
 }
 
 // reportLostManifest copies none: an older manifest would give the later txids a second meaning, and undo revocations.

@@ -96,6 +96,9 @@ func (m *Monitor) ScrubHeldObjects(ctx context.Context) error {
 // CheckHeldObjects reads every byte of the held objects, and returns the damage that was not known.
 // It replaces what it can, and marks the pins of the forks that are then notified of the rest.
 func (m *Monitor) CheckHeldObjects(ctx context.Context) (verify.Findings, error) {
+	if err := m.reviewHeldDamage(ctx); err != nil {
+		return nil, err
+	}
 	findings, err := m.readHeldObjects(ctx)
 	if err != nil {
 		return nil, err
@@ -112,7 +115,7 @@ func (m *Monitor) CheckHeldObjects(ctx context.Context) (verify.Findings, error)
 		}
 	}
 	if err == nil && len(m.omitKnownDamage(remaining)) > 0 {
-		err = m.MarkHeldPathDamaged(ctx)
+		err = m.flagHeldPins(ctx, false)
 	}
 	if err == nil {
 		err = m.Committer.Update(ctx, func(current *manifest.Manifest) error {
@@ -142,7 +145,7 @@ func (m *Monitor) omitKnownDamage(findings verify.Findings) verify.Findings {
 	return unknown
 }
 
-// listHeldObjects omits the snapshots whose damage was known before they were held. See needsNotification.
+// listHeldObjects omits the snapshots whose damage was known before they were held. See reviewHeldDamage.
 func (m *Monitor) listHeldObjects(ctx context.Context) iter.Seq2[verify.Object, error] {
 	current := m.Committer.Manifest()
 	held := slices.Clone(current.Held)
@@ -157,11 +160,17 @@ func (m *Monitor) listHeldObjects(ctx context.Context) iter.Seq2[verify.Object, 
 	return verify.ListObjects(ctx, m.Tenant.DataStore, &manifest.Manifest{Generations: held})
 }
 
-// MarkHeldPathDamaged has every fork that reads held objects notified, also by a later owner.
-func (m *Monitor) MarkHeldPathDamaged(ctx context.Context) error {
+// MarkHeldPathDamaged records that the source below Manifest.Held is damaged.
+func (m *Monitor) MarkHeldPathDamaged(ctx context.Context) error { return m.flagHeldPins(ctx, true) }
+
+// flagHeldPins has every fork that reads held objects notified, also by a later owner. A mark needs
+// the flag only if isInSource is set, because Manifest.DamagedHeldKeys lists the tenant's own objects.
+func (m *Monitor) flagHeldPins(ctx context.Context, isInSource bool) error {
 	return m.Committer.Update(ctx, func(current *manifest.Manifest) error {
 		for index, pin := range current.Pins {
-			current.Pins[index].IsPathDamaged = pin.IsPathDamaged || current.IsBeforeHistory(pin.Txid)
+			if current.IsBeforeHistory(pin.Txid) && (!pin.IsMark() || isInSource) {
+				current.Pins[index].IsPathDamaged = true
+			}
 		}
 		return nil
 	})

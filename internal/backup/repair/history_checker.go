@@ -10,6 +10,7 @@ import (
 	"bilberry.dev/bilberry/internal/backup/scrub"
 	"bilberry.dev/bilberry/internal/backup/verify"
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/task"
 	"bilberry.dev/bilberry/internal/format/manifest"
 )
@@ -107,6 +108,26 @@ func (h *HistoryChecker) checkRange(ctx context.Context, end manifest.HistoryPos
 			return err
 		}
 		position = next
+	}
+	return nil
+}
+
+// checkRewindTargets follows checkRange for txids. It checks the target of each rewind in txids that has no usable
+// snapshot, and so restores from generations that may precede txids.
+func (h *HistoryChecker) checkRewindTargets(ctx context.Context, txids chain.Range, all verify.Findings) error {
+	v := h.Verifier
+	for _, rewind := range slices.Backward(v.Committer.Manifest().Rewinds) {
+		if rewind.Base.Txid <= txids.FromTxid || rewind.Base.Txid > txids.ToTxid {
+			continue
+		}
+		m := v.Committer.Manifest()
+		start, err := verify.FindPathStart(ctx, v.Tenant.DataStore, m, rewind.Base.Txid)
+		if failure.IsDamage(err) || err == nil && start.Base.Txid < txids.FromTxid {
+			err = h.checkRange(ctx, m.FindHistoryEnd(), chain.Range{FromTxid: rewind.TargetTxid, ToTxid: rewind.TargetTxid}, all)
+		}
+		if err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -124,6 +124,11 @@ func (h *HistoryChecker) CompleteCheck(ctx context.Context, request *HistoryRequ
 			return err
 		}
 	}
+	if txids != AllTxids {
+		if err := h.checkRewindTargets(ctx, txids, all); err != nil {
+			return err
+		}
+	}
 	if err := v.Tracker.ConfirmReports(ctx); err != nil {
 		return err
 	}

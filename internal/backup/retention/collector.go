@@ -191,7 +191,7 @@ func (p replacementProof) checkEntry(ctx context.Context, entry manifest.Garbage
 		}
 	}
 	if len(entry.Generations)+len(entry.Archives) > 0 {
-		if err := p.runOnce("snapshot", func() error { return p.checkOldestSnapshot(ctx) }); err != nil {
+		if err := p.runOnce("snapshot", func() error { return p.checkRootSnapshots(ctx) }); err != nil {
 			return err
 		}
 	}
@@ -227,16 +227,24 @@ func (p replacementProof) checkArchives(ctx context.Context, baseTxid chain.Txid
 	return nil
 }
 
-// checkOldestSnapshot reads the snapshot to whose base the expired generations are the only other path.
-func (p replacementProof) checkOldestSnapshot(ctx context.Context) error {
-	oldest, err := verify.ReadOldestGeneration(ctx, p.tenant.DataStore, p.manifest)
+// checkRootSnapshots reads the snapshots to whose bases the expired generations are the only other path.
+func (p replacementProof) checkRootSnapshots(ctx context.Context) error {
+	roots, isComplete, err := verify.ReadRootGenerations(ctx, p.tenant.DataStore, p.manifest)
 	if err != nil {
 		return err
 	}
-	if oldest == nil || !p.manifest.HasUsableSnapshot(*oldest) {
+	if !isComplete {
 		return errReplacementMarked
 	}
-	return verify.CheckSnapshot(ctx, p.tenant.DataStore, *oldest)
+	for _, root := range roots {
+		if !p.manifest.HasUsableSnapshot(root) {
+			return errReplacementMarked
+		}
+		if err := verify.CheckSnapshot(ctx, p.tenant.DataStore, root); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // checkReplacements reads the segments that hold any txid of replaced.

@@ -160,9 +160,10 @@ func (e *Expirer) attemptHistoryExpiry(ctx context.Context) error {
 	if err := e.restoreMissingPins(ctx); err != nil {
 		return err
 	}
-	// The removal of its parents makes this snapshot the only path to its generation.
-	if err := verify.CheckSnapshot(ctx, store, expiry.Oldest); err != nil {
-		return err
+	for _, root := range expiry.ListRoots() {
+		if err := verify.CheckSnapshot(ctx, store, root); err != nil {
+			return err
+		}
 	}
 	trial := planned.Clone()
 	if err := expiry.ApplyTo(trial, cutoff, e.Tenant.Clock.Now()); err != nil {

@@ -38,8 +38,10 @@ func findRolloverTime(m *manifest.Manifest, retention time.Duration) (rolloverAt
 
 // Expiry removes every generation before Oldest.
 type Expiry struct {
-	// Oldest is the generation from which the oldest retained point restores.
+	// Oldest is the generation from which the oldest retained point restores, or the target of a later rewind.
 	Oldest manifest.Generation
+	// Detached has the rewinds after Oldest that lose their targets. Each is old enough to be the oldest generation itself.
+	Detached []manifest.Generation
 
 	archives            []manifest.Archive
 	removedArchiveCount int
@@ -72,7 +74,23 @@ func delaysExpiry(m *manifest.Manifest, pin manifest.Pin) bool {
 
 // PlanExpiry returns the removal of the generations that no point after cutoff needs, or nil.
 func PlanExpiry(ctx context.Context, store objectstore.Store, m *manifest.Manifest, cutoff chain.Time) (*Expiry, error) {
-	var expiry *Expiry
+	candidates, err := listExpiries(ctx, store, m, cutoff)
+	for index, expiry := range slices.Backward(candidates) {
+		bypassing := m.ListBypassingRewinds(expiry.Oldest.Base.Txid)
+		for _, later := range candidates[index+1:] {
+			if slices.ContainsFunc(bypassing, later.Oldest.IsGenerationOf) {
+				expiry.Detached = append(expiry.Detached, later.Oldest)
+			}
+		}
+		if len(expiry.Detached) == len(bypassing) {
+			return expiry, nil
+		}
+	}
+	return nil, err
+}
+
+// listExpiries returns, oldest first, an Expiry for each generation that could be the oldest if there were no rewinds.
+func listExpiries(ctx context.Context, store objectstore.Store, m *manifest.Manifest, cutoff chain.Time) (expiries []*Expiry, _ error) {
 	var visited []manifest.Generation
 	for listIndex := range len(m.Archives) + 1 {
 		generations, isArchived := m.Generations, listIndex < len(m.Archives)
@@ -88,21 +106,27 @@ func PlanExpiry(ctx context.Context, store objectstore.Store, m *manifest.Manife
 		}
 		for index, generation := range generations {
 			if !canBeOldest(m, generation, cutoff) || generation.IsPending() {
-				return expiry, nil
+				return expiries, nil
 			}
-			if listIndex+index > 0 && m.HasUsableSnapshot(generation) && !m.IsBypassedByRewind(generation.Base.Txid) {
-				expiry = &Expiry{
+			if listIndex+index > 0 && m.HasUsableSnapshot(generation) {
+				expiry := &Expiry{
 					Oldest: generation, archives: m.Archives, removedArchiveCount: listIndex,
 					expired: visited, removedCount: index,
 				}
 				if isArchived && index > 0 {
 					expiry.remainder = generations[index:]
 				}
+				expiries = append(expiries, expiry)
 			}
 			visited = append(visited, generation)
 		}
 	}
-	return expiry, nil
+	return expiries, nil
+}
+
+// ListRoots returns the generations whose snapshot becomes the only path to their base.
+func (e *Expiry) ListRoots() []manifest.Generation {
+	return append([]manifest.Generation{e.Oldest}, e.Detached...)
 }
 
 // WriteRemainder stores the retained part of a partly expired archive. It must precede ApplyTo.
@@ -118,8 +142,11 @@ func (e *Expiry) WriteRemainder(ctx context.Context, tenant *resources.Tenant) e
 // ApplyTo moves the expired generations of m to its garbage list, unless a pin
 // or a damage mark that was added since PlanExpiry needs them. The caller recomputes m.Lost.
 func (e *Expiry) ApplyTo(m *manifest.Manifest, cutoff, now chain.Time) error {
-	if m.IsTombstone() || !slices.Equal(m.Archives, e.archives) ||
-		!canBeOldest(m, e.Oldest, cutoff) || !m.HasUsableSnapshot(e.Oldest) || m.IsBypassedByRewind(e.Oldest.Base.Txid) {
+	isStale := func(root manifest.Generation) bool {
+		return !canBeOldest(m, root, cutoff) || !m.HasUsableSnapshot(root)
+	}
+	if m.IsTombstone() || !slices.Equal(m.Archives, e.archives) || slices.ContainsFunc(e.ListRoots(), isStale) ||
+		len(m.ListBypassingRewinds(e.Oldest.Base.Txid)) != len(e.Detached) {
 		return ErrStale
 	}
 	// A merge or a repair may have replaced objects since PlanExpiry. In an archive, that makes the plan stale.

@@ -51,7 +51,7 @@ func ListObjectsIn(
 	return parallel.Flatten(func(yield func([]Object, error) bool) {
 		yieldGenerations := func(generations []manifest.Generation) bool {
 			for _, generation := range generations {
-				if snapshotDirectories != nil && !snapshotDirectories[getSnapshotDirectory(generation)] {
+				if snapshotDirectories != nil && !snapshotDirectories[generation.GetSnapshotDirectory()] {
 					generation.Snapshot = nil
 				}
 				if !yield(listGenerationObjects(ctx, store, generation)) {
@@ -171,4 +171,29 @@ func ReadOldestGeneration(
 		return nil, nil
 	}
 	return &generations[0], nil
+}
+
+// ReadRootGenerations returns the generations of m that have no path through another: the oldest, and each rewind whose
+// target has expired. isComplete is false if m has no generations, or one of those is in an archive that is marked as lost.
+func ReadRootGenerations(
+	ctx context.Context, store objectstore.Store, m *manifest.Manifest,
+) (roots []manifest.Generation, isComplete bool, _ error) {
+	oldest, err := ReadOldestGeneration(ctx, store, m)
+	if err != nil {
+		return nil, false, err
+	}
+	if oldest != nil {
+		roots = append(roots, *oldest)
+	}
+	detached := m.ListBypassingRewinds(m.OldestBase().Txid)
+	for _, rewind := range detached {
+		generations, err := catalog.ReadGenerationsAround(ctx, store, m, rewind.Base.Txid, rewind.Base.Txid)
+		if err != nil {
+			return nil, false, err
+		}
+		if index := slices.IndexFunc(generations, func(g manifest.Generation) bool { return g.IsGenerationOf(rewind) }); index >= 0 {
+			roots = append(roots, generations[index])
+		}
+	}
+	return roots, len(roots) == 1+len(detached), nil
 }

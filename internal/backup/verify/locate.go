@@ -33,21 +33,10 @@ func IsHistoryKey(m *manifest.Manifest, key string) bool {
 	}
 	if strings.HasPrefix(key, snapshot.KeyPrefix(m.Tenant)) {
 		return !slices.ContainsFunc(latest, func(generation manifest.Generation) bool {
-			return getSnapshotDirectory(generation) == path.Dir(key)
+			return generation.GetSnapshotDirectory() == path.Dir(key)
 		})
 	}
 	return strings.HasPrefix(key, catalog.ArchivePrefix(m.Tenant))
-}
-
-// getSnapshotDirectory returns the directory of all keys of the snapshot of generation, or "" if it has none.
-func getSnapshotDirectory(generation manifest.Generation) string {
-	switch stored := generation.Snapshot; {
-	case stored != nil && stored.ChunkList != nil:
-		return path.Dir(stored.ChunkList.Key)
-	case stored != nil && len(stored.Chunks) > 0:
-		return path.Dir(stored.Chunks[0].Key)
-	}
-	return ""
 }
 
 // ListObjectsAt is ListObjects for the objects at keys. It reads only the archives and chunk lists that may have one.
@@ -63,7 +52,7 @@ func ListObjectsAt(ctx context.Context, store objectstore.Store, m *manifest.Man
 		}
 		yieldGenerations := func(generations []manifest.Generation) bool {
 			for _, generation := range generations {
-				directory := getSnapshotDirectory(generation)
+				directory := generation.GetSnapshotDirectory()
 				if visited[directory] = true; !isSelectedDirectory[directory] {
 					generation.Snapshot = nil
 				}

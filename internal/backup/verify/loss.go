@@ -125,6 +125,24 @@ func (r *generationReader) isOldest(generationID string) bool {
 	return len(generations) > 0 && generations[0].ID == generationID
 }
 
+// findRootBase returns the base of the snapshot that damage marks, if that is the only path to it. The snapshot of
+// any generation other than those of ReadRootGenerations has a path through its parent.
+func (r *generationReader) findRootBase(damage manifest.Damage) (base chain.Position, isRoot bool) {
+	if damage.Kind != manifest.KindSnapshot {
+		return base, false
+	}
+	if base = r.manifest.OldestBase(); r.isOldest(damage.Generation) {
+		return base, true
+	}
+	for _, rewind := range r.manifest.ListBypassingRewinds(base.Txid) {
+		root := r.findFirst(rewind.Base.Txid, func(generation manifest.Generation) bool { return generation.IsGenerationOf(rewind) })
+		if root != nil && root.ID == damage.Generation {
+			return root.Base, true
+		}
+	}
+	return base, false
+}
+
 // findNextSnapshotBase returns the first base from txid on that has a usable snapshot, or is that of a later rewind.
 // Without one, it returns the position after head.
 func (r *generationReader) findNextSnapshotBase(txid chain.Txid, head chain.Position) chain.Position {
@@ -148,9 +166,8 @@ func computeLostRanges(history *generationReader, head chain.Position) []manifes
 	}
 	for _, damage := range m.Damaged {
 		lost := manifest.LostRange{Range: damage.Range, Generation: damage.Generation, Key: damage.Key, Code: damage.Code}
-		if damage.Kind == manifest.KindSnapshot && history.isOldest(damage.Generation) {
-			// Any later snapshot has a path through its parent.
-			lost.FromTxid, lost.FromTime = m.OldestBase().Txid, m.OldestBase().Time
+		if base, isRoot := history.findRootBase(damage); isRoot {
+			lost.FromTxid, lost.FromTime = base.Txid, base.Time
 		} else if damage.Range == (chain.Range{}) {
 			continue
 		}

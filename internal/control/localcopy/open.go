@@ -121,7 +121,28 @@ func (c *Copy) continueFiles(ctx context.Context, head chain.Position, role Role
 			return nil, err
 		}
 	}
-	return pages, records.advancePages(ctx, pages, head)
+	if err := records.advancePages(ctx, pages, head); err != nil {
+		return nil, err
+	}
+	if role.Manifest != nil && role.Manifest.Owner.Stream.Node == c.options.Config.NodeID {
+		c.keepRewindBase(ctx, pages, role.Manifest)
+	}
+	return pages, nil
+}
+
+// keepRewindBase creates the view from which the owner uploads the snapshot of a rewind, if pages is at its base.
+// Without the view, that upload reads the rewind's target from the store.
+func (c *Copy) keepRewindBase(ctx context.Context, pages *pagestore.Store, current *manifest.Manifest) {
+	for _, generation := range current.Generations {
+		if generation.Reason != manifest.ReasonRewind || !generation.IsPending() || generation.Base != pages.Position() {
+			continue
+		}
+		if view, err := pages.CreateSnapshotView(ctx, generation.ID); err == nil {
+			_ = view.Close() // cannot fail
+		} else if !errors.Is(err, fs.ErrExist) {
+			slog.Warn("the snapshot view of a rewind could not be created", "tenant_id", c.id, "error", err)
+		}
+	}
 }
 
 // checkRole returns errStaleFiles unless the state of pages may be overwritten on the way to head.

@@ -85,7 +85,8 @@ func (m *Manifest) CanPin(txid chain.Txid) bool {
 // IsPinDamaged reports whether known damage lies on the path to the txid of pin.
 func (m *Manifest) IsPinDamaged(pin Pin) bool {
 	if m.IsBeforeHistory(pin.Txid) {
-		return pin.IsPathDamaged || !m.HasHeldPath(pin.Txid)
+		start, hasPath := m.findHeldPathStart(pin.Txid, m.isHeldSnapshotDamaged)
+		return !hasPath || pin.IsPathDamaged && (!pin.IsMark() || start.Snapshot == nil)
 	}
 	_, isLost := m.FindLostRange(pin.Txid)
 	return isLost
@@ -136,6 +137,8 @@ func (m *Manifest) AddMark(mark Mark) (Pin, error) {
 	if lost, isLost := m.FindLostRange(pin.Txid); isLost {
 		return Pin{}, lost.Err()
 	}
+	other, _ := m.FindMarkAt(pin.Txid)
+	pin.IsPathDamaged = other.IsPathDamaged
 	m.Pins = append(m.Pins, pin)
 	return pin, nil
 }

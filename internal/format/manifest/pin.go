@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"path"
 	"reflect"
 	"slices"
 
@@ -21,6 +22,7 @@ type Pin struct {
 	// This one lasts for days, so expiry goes on and moves what it needs to Manifest.Held.
 	IsShared bool `json:"shared,omitempty"`
 	// IsPathDamaged is set once Manifest.Held, or the source below it, is known to be damaged. The fork is then notified.
+	// For a mark it stands only for damage in the source, and is cleared once the mark restores again.
 	IsPathDamaged bool `json:"path_damaged,omitempty"`
 	Mark          Mark `json:"mark,omitzero"`
 }
@@ -114,10 +116,29 @@ func (m *Manifest) AddDamagedHeldKeys(marks []Damage) {
 	m.DamagedHeldKeys = slices.Compact(keys)
 }
 
+// isHeldSnapshotDamaged reports whether DamagedHeldKeys has an object of the snapshot of generation.
+func (m *Manifest) isHeldSnapshotDamaged(generation Generation) bool {
+	directory := generation.GetSnapshotDirectory()
+	return slices.ContainsFunc(m.DamagedHeldKeys, func(key string) bool { return path.Dir(key) == directory })
+}
+
 // HasHeldPath reports whether m lists a path without known damage to txid, which is pinned and before its history.
+// It trusts a snapshot that only DamagedHeldKeys lists, because a mirror may have that intact. IsPinDamaged does not.
 func (m *Manifest) HasHeldPath(txid chain.Txid) bool {
-	if _, isRecovered := m.FindRecovered(txid); isRecovered {
-		return true
+	_, hasPath := m.findHeldPathStart(txid, func(Generation) bool { return false })
+	return hasPath
+}
+
+// IsHeldThroughSource reports whether the held path to txid starts in the source of the fork m.
+func (m *Manifest) IsHeldThroughSource(txid chain.Txid) bool {
+	start, hasPath := m.findHeldPathStart(txid, m.isHeldSnapshotDamaged)
+	return hasPath && start.Snapshot == nil
+}
+
+// findHeldPathStart returns the generation from whose snapshot or source txid restores without known damage.
+func (m *Manifest) findHeldPathStart(txid chain.Txid, isSnapshotDamaged func(Generation) bool) (start Generation, hasPath bool) {
+	if recovered, isRecovered := m.FindRecovered(txid); isRecovered && !isSnapshotDamaged(recovered) {
+		return recovered, true
 	}
 	through := txid
 	isNeededAndDamaged := func(ref segment.Ref) bool { return ref.FirstTxid <= through && m.IsHeldSegmentDamaged(ref) }
@@ -126,13 +147,14 @@ func (m *Manifest) HasHeldPath(txid chain.Txid) bool {
 		case generation.Base.Txid > through:
 			continue
 		case generation.End().Txid < through || slices.ContainsFunc(generation.Segments, isNeededAndDamaged):
-			return false
-		case m.HasUsableSnapshot(generation), generation.IsForkBase(m.Tenant) && !generation.Superseded:
-			return true
+			return Generation{}, false
+		case m.HasUsableSnapshot(generation) && !isSnapshotDamaged(generation),
+			generation.IsForkBase(m.Tenant) && generation.Snapshot == nil && !generation.Superseded:
+			return generation, true
 		}
 		through = generation.GetPrecedingTxid()
 	}
-	return false
+	return Generation{}, false
 }
 
 // EndsAtBaseOf reports whether the segments of generations lead to the base of next.

@@ -50,10 +50,17 @@ func (m *Manifest) FindRewind(after, through chain.Txid) (Rewind, bool) {
 	return Rewind{}, false
 }
 
-// IsBypassedByRewind reports whether a rewind after txid starts from a state before it.
-// A snapshot at txid then does not replace the older generations.
-func (m *Manifest) IsBypassedByRewind(txid chain.Txid) bool {
-	return slices.ContainsFunc(m.Rewinds, func(rewind Rewind) bool { return rewind.TargetTxid < txid && txid < rewind.Base.Txid })
+// ListBypassingRewinds returns the rewinds after txid that start from a state before it.
+// A snapshot at txid does not replace the older generations for them.
+func (m *Manifest) ListBypassingRewinds(txid chain.Txid) []Rewind {
+	return slices.DeleteFunc(slices.Clone(m.Rewinds), func(rewind Rewind) bool {
+		return txid <= rewind.TargetTxid || rewind.Base.Txid <= txid
+	})
+}
+
+// IsGenerationOf reports whether g is the generation of rewind.
+func (g Generation) IsGenerationOf(rewind Rewind) bool {
+	return g.Reason == ReasonRewind && g.Base == rewind.Base
 }
 
 // LimitPath returns through, the last txid that a path needs of g and earlier generations, without g.

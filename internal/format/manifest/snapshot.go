@@ -1,6 +1,10 @@
 package manifest
 
-import "bilberry.dev/bilberry/internal/base/chain"
+import (
+	"path"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+)
 
 // Snapshot references a committed snapshot of a generation's base.
 type Snapshot struct {
@@ -14,4 +18,15 @@ type Snapshot struct {
 	ChunkList *chain.ObjectRef `json:"chunk_list,omitempty"`
 	// Inline is the only chunk of the snapshot of an empty database, which has no object. It needs format 5.
 	Inline []byte `json:"inline,omitempty"`
+}
+
+// GetSnapshotDirectory returns the directory of all keys of the snapshot of g, or "" if it has none.
+func (g Generation) GetSnapshotDirectory() string {
+	switch stored := g.Snapshot; {
+	case stored != nil && stored.ChunkList != nil:
+		return path.Dir(stored.ChunkList.Key)
+	case stored != nil && len(stored.Chunks) > 0:
+		return path.Dir(stored.Chunks[0].Key)
+	}
+	return ""
 }

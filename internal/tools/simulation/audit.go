@@ -112,7 +112,7 @@ func hasExpectedParent(generation adminapi.Generation, earlier []adminapi.Genera
 	}
 	isRewind := generation.Reason == manifest.ReasonRewind
 	if isRewind && earlier[0].BaseTxid > parent.Txid {
-		return false // Its target has expired first.
+		return !generation.Superseded // Its target may expire only if it has a snapshot.
 	}
 	for index, candidate := range slices.Backward(earlier) {
 		// A recovery inserts its generation after the links were made, and it may outlast the one that they name.
