@@ -158,7 +158,7 @@ func (f restoreFlags) restoreTenant(
 	// The second check covers a file that was created or opened during a long restore.
 	result, err := reader.ToFile(ctx, point, f.output, restore.Options{DryRun: f.dryRun, BeforeRename: f.checkOutput})
 	if err != nil {
-		return restoreReceipt{}, restore.RefuseUnboundedCandidates(err)
+		return restoreReceipt{}, restore.BoundCandidates(err, restore.UnknownLastTxid)
 	}
 	// The output is exact and in place, so a failure here only weakens the receipt.
 	completeness, err := reader.FindCompleteness(ctx)

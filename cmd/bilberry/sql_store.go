@@ -80,7 +80,7 @@ func openStoredPages(
 	go reader.PrefetchPoint(command.Context(), point, options)
 	position, err := reader.Resolve(ctx, point)
 	if err != nil {
-		return nil, nil, restore.RefuseUnboundedCandidates(err)
+		return nil, nil, restore.BoundCandidates(err, restore.UnknownLastTxid)
 	}
 	pages, err := reader.OpenPages(ctx, position, options)
 	return pages, reader.Manifest(), err

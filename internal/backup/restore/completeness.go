@@ -2,11 +2,14 @@ package restore
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/log/stream"
+	"bilberry.dev/bilberry/internal/store/clusterrecord"
+	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/stopmarker"
 )
 
@@ -52,21 +55,53 @@ func (v *view) readClocks() (localTime, storeTime chain.Time) {
 	return v.clocks.Local.Now(), v.clocks.Store.Now()
 }
 
+// isSealFinal reports whether every txid after the seal of streamTail will follow a later change of the manifest in this bucket.
+func (v *view) isSealFinal(ctx context.Context, streamTail stream.Tail) (bool, error) {
+	if !streamTail.Attached && !v.manifest.IsDeleted() {
+		// The write of a rewind may still arrive, and its txid has the time of the detachment.
+		return false, nil
+	}
+	if v.ownerTail != nil {
+		return true, nil
+	}
+	record, err := clusterrecord.Read(ctx, v.store)
+	if errors.Is(err, objectstore.ErrNotFound) {
+		return true, nil // Releases before format 5 store no record.
+	} else if err != nil {
+		return false, ctx.Err() // That only leaves later times open.
+	}
+	// A promotion retires its source before it activates its target. In any other state the cluster uses another bucket.
+	return record.State == clusterrecord.StateActive || record.State == clusterrecord.StateFrozen, nil
+}
+
 // findSealedTime returns a time through which nobody can have committed, given that the stream
 // ended with seal after the clocks showed localTime and storeTime. It returns zero without a proof.
-//
-// The next owner's clock may continue the sealer's, or follow the store's, which may differ from it by minutes.
 func (v *view) findSealedTime(ctx context.Context, seal *stream.SealInfo, localTime, storeTime chain.Time) (chain.Time, error) {
-	object, err := v.store.Head(ctx, seal.Key)
-	if err != nil || object.LastModified.IsZero() {
-		return 0, ctx.Err()
+	now := min(localTime, storeTime)
+	// A dormant tenant has no sealer. If the clock of the node that claims it is behind the store's, that node records the range.
+	if !v.manifest.IsDormant() {
+		sealerTime, isKnown := v.readSealerTime(ctx, seal, now, storeTime)
+		if !isKnown {
+			return 0, ctx.Err()
+		}
+		now = min(now, sealerTime)
 	}
 	// A node that takes the tenant over changes the manifest before its first commit.
 	if err := v.checkManifestCurrent(ctx); err != nil {
 		return 0, err
 	}
+	return now.Add(-sealedTimeMargin), ctx.Err()
+}
+
+// readSealerTime returns what the clock of the writer of seal showed when the store's showed storeTime.
+// The next owner's clock may continue that one, which may differ from the store's by minutes.
+func (v *view) readSealerTime(ctx context.Context, seal *stream.SealInfo, now, storeTime chain.Time) (_ chain.Time, isKnown bool) {
+	object, err := v.store.Head(ctx, seal.Key)
+	if err != nil || object.LastModified.IsZero() {
+		return 0, false
+	}
 	sealerTime := seal.ClosedTime + storeTime - chain.TimeOf(object.LastModified)
-	if !v.manifest.IsDormant() && sealerTime < min(localTime, storeTime).Add(-clock.Resolution) {
+	if sealerTime < now.Add(-clock.Resolution) {
 		// A copy of the bucket has the time of the copy as LastModified.
 		owner := v.manifest.Owner.Stream
 		marker, err := stopmarker.Read(ctx, v.store, owner.Node)
@@ -74,5 +109,5 @@ func (v *view) findSealedTime(ctx context.Context, seal *stream.SealInfo, localT
 			sealerTime = storeTime.Add(-marker.StoreLead)
 		}
 	}
-	return min(localTime, storeTime, sealerTime).Add(-sealedTimeMargin), ctx.Err()
+	return sealerTime, true
 }

@@ -36,7 +36,7 @@ type tail struct {
 	nextKey string
 	// loss is set if transactions after head may be lost, and the manifest has no gap for them yet.
 	loss *pack.Loss
-	// isSealed is set if the stream has ended without such a loss.
+	// isSealed is set if the stream has ended without such a loss, and nothing else can continue the tenant. See isSealFinal.
 	isSealed bool
 	// uncertainTimes, writerTimes and hasTimes are those of stream.Tail.
 	uncertainTimes, writerTimes []clock.UncertainRange
@@ -73,8 +73,7 @@ func (v *view) readTail(ctx context.Context) (*tail, error) {
 		streamTail = *v.ownerTail
 	} else if m.IsDormant() {
 		// The manifest ends the transactions like a seal, until a claim changes it.
-		seal := &stream.SealInfo{Key: register.CopyKeys(catalog.ManifestKey(m.Tenant))[0], ClosedTime: m.Owner.ClosedTime}
-		streamTail = stream.Tail{Seal: seal, HasTimes: true}
+		streamTail = stream.Tail{Seal: &stream.SealInfo{ClosedTime: m.Owner.ClosedTime}, HasTimes: true}
 	} else if streamTail, indexErr = v.readStreamTail(ctx, m.Owner); indexErr != nil && !failure.IsDamage(indexErr) {
 		return nil, indexErr
 	}
@@ -109,12 +108,16 @@ func (v *view) readTail(ctx context.Context) (*tail, error) {
 		writerTimes:    streamTail.WriterTimes,
 		hasTimes:       streamTail.HasTimes,
 	}
-	if loaded.isSealed = streamTail.Seal != nil && FindPendingLoss(m, streamTail) == nil; loaded.isSealed && storeTime != 0 {
-		sealedTime, err := v.findSealedTime(ctx, streamTail.Seal, localTime, storeTime)
-		loaded.closedTime = max(loaded.closedTime, sealedTime)
-		return loaded, err
+	if streamTail.Seal == nil || FindPendingLoss(m, streamTail) != nil {
+		return loaded, nil
 	}
-	return loaded, nil
+	var err error
+	if loaded.isSealed, err = v.isSealFinal(ctx, streamTail); loaded.isSealed && storeTime != 0 {
+		var sealedTime chain.Time
+		sealedTime, err = v.findSealedTime(ctx, streamTail.Seal, localTime, storeTime)
+		loaded.closedTime = max(loaded.closedTime, sealedTime)
+	}
+	return loaded, err
 }
 
 func (v *view) readStreamTail(ctx context.Context, owner manifest.Ownership) (stream.Tail, error) {

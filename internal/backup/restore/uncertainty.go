@@ -211,13 +211,8 @@ func BoundCandidates(err error, lastTxid chain.Txid) error {
 	return &refusal
 }
 
-// RefuseUnboundedCandidates is BoundCandidates without an owner. Only the message of its result names candidates.
-func RefuseUnboundedCandidates(err error) error {
-	if !hasUnboundedCandidates(err) {
-		return err
-	}
-	return failure.Errorf(failure.NotBackedUp, "%s", failure.From(err).Message)
-}
+// UnknownLastTxid is the lastTxid of BoundCandidates for a caller without an owner. It is the highest that JSON represents exactly.
+const UnknownLastTxid chain.Txid = 1<<53 - 1
 
 func hasUnboundedCandidates(err error) bool {
 	return failure.CodeOf(err) == failure.TimestampUncertain && failure.From(err).ToTxid == nil

@@ -21,7 +21,7 @@
 //
 // If the highest is the last published commit, and a range of the tenant or of the stream's writer can move a time
 // after the closed time to the timestamp or before it, unpublished commits are candidates too. The owner then gives
-// its last commit as `to_txid`, and a command without a node fails with `not_backed_up`.
+// its last commit as `to_txid`, and a command without a node gives 2^53 - 1.
 //
 // # Where ranges are stored
 //
