@@ -151,7 +151,7 @@ func (b *Bounded) ObserveStore(sent, received, storeTime time.Time) {
 	if hasChanged, hasStepped := b.readings.setStore(next, b.current.Load()); hasChanged {
 		b.stepped.Notify()
 		if hasStepped && !next.contradicts(b.current.Load().offset) {
-			b.uncertainty.recordStoreReturn(b.Now())
+			b.uncertainty.recordReturn(b.Now())
 		}
 	}
 	b.runElection()
@@ -178,10 +178,15 @@ func (b *Bounded) ObservePeer(node string, sent, received time.Time, peerTime ch
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.readWall()
-	b.readings.addPeer(next)
-	if b.readings.store != nil {
-		b.runElection()
+	current := b.current.Load()
+	hasReturned := b.readings.addPeer(next, current)
+	if b.readings.store == nil {
+		return
 	}
+	if hasReturned && !b.readings.store.contradicts(current.offset) {
+		b.uncertainty.recordReturn(b.Now())
+	}
+	b.runElection()
 }
 
 func (b *Bounded) newReading(sent, received time.Time, remoteTime chain.Time, resolution time.Duration) reading {

@@ -71,6 +71,8 @@ type election struct {
 	// peers is in order of arrival. The first outdatedCount precede the last step of wall or store.
 	peers         []interval
 	outdatedCount int
+	// steppedCount is how many of the other peers left the node's time in one step.
+	steppedCount int
 }
 
 // decide returns the offset with the most votes. A tie keeps a confirmed offset.
@@ -135,11 +137,13 @@ func (e election) countVotes(candidate offset) (count int) {
 
 // boundPause returns how far the true time is after elected if every node was paused with its wall
 // clock. That looks like a forward step of the store, which the other nodes then seem to refute.
+// If the store was paused with this machine, it looks like a forward step of every other node.
 func (e election) boundPause(elected offset) interval {
-	if !e.store.contradicts(elected) || e.store.high < elected {
-		return interval{}
+	bound := interval{0, e.boundPeerError(elected).high}
+	if e.store.contradicts(elected) {
+		bound.high = max(bound.high, e.store.high-elected)
 	}
-	return interval{0, e.store.high - elected}
+	return bound
 }
 
 // boundError returns how far the true time may be from next.offset, according to the clocks that contradict
@@ -163,11 +167,24 @@ func (e election) boundError(next decision) interval {
 	if !agrees(wall) && (isStorePlausible || next.confidence == unconfirmed) {
 		plausible = plausible.extendTo(wall)
 	}
-	// The store may run on this machine, so its agreement does not refute all other machines.
-	if recent := e.peers[e.outdatedCount:]; len(recent) >= 2 && !hasPeerSupport && agrees(wall) {
+	bound := interval{plausible.low - elected, plausible.high - elected}
+	if !e.haveAllPeersStepped() {
+		bound = bound.extendTo(e.boundPeerError(elected))
+	}
+	return bound
+}
+
+// boundPeerError is boundError for the other nodes, if all of them contradict this machine.
+// The store may run on this machine, so its agreement does not refute them.
+func (e election) boundPeerError(elected offset) (bound interval) {
+	agrees := func(remote interval) bool { return !remote.contradicts(elected) }
+	if recent := e.peers[e.outdatedCount:]; len(recent) >= 2 && !slices.ContainsFunc(e.peers, agrees) && agrees(interval{e.wall, e.wall}) {
 		for _, peer := range recent {
-			plausible = plausible.extendTo(peer)
+			bound = bound.extendTo(interval{peer.low - elected, peer.high - elected})
 		}
 	}
-	return interval{plausible.low - elected, plausible.high - elected}
+	return bound
 }
+
+// haveAllPeersStepped reports whether only a pause of this machine could make the recent peers right.
+func (e election) haveAllPeersStepped() bool { return e.steppedCount == len(e.peers)-e.outdatedCount }

@@ -24,12 +24,22 @@ type reading struct {
 	sentAt, receivedAt time.Time
 	// outdatedAt is the time of the first step after a peer's reading, or zero.
 	outdatedAt time.Time
+	// hasStepped is set while a peer's clock contradicts the node's time, which it has left in one step.
+	hasStepped bool
 }
 
 // getAgedInterval widens the interval by what the clocks may have drifted since.
 func (r reading) getAgedInterval() interval {
 	drift := time.Since(r.receivedAt) / driftDivisor
 	return interval{r.low - drift, r.high + drift}
+}
+
+// isStepFrom reports whether no slew of this machine explains the change since previous, an earlier reading of the
+// same clock. A step back proves that clock wrong, so it counts only if the remote time itself has decreased, which
+// no rate of this machine's clock can cause. After a step forward, a pause of this machine stays suspected anyway.
+func (r reading) isStepFrom(previous reading) bool {
+	aged, elapsed := previous.getAgedInterval(), r.receivedAt.Sub(previous.sentAt)
+	return aged.low-r.high > max(elapsed, Resolution) || r.low-aged.high > max(elapsed/SlewDivisor, Resolution)
 }
 
 func (r reading) isOutdated() bool { return !r.outdatedAt.IsZero() }
@@ -69,7 +79,7 @@ func (r *readings) setWall(wall offset) (hasStepped bool) {
 }
 
 // setStore reports whether the offset of the store's clock has changed by over Resolution,
-// and whether that is a step: more than a slew of this machine since the previous reading explains.
+// and whether that is a step. See isStepFrom.
 func (r *readings) setStore(next reading, current *decision) (hasChanged, hasStepped bool) {
 	if r.store == nil {
 		r.store = &next
@@ -84,7 +94,7 @@ func (r *readings) setStore(next reading, current *decision) (hasChanged, hasSte
 		return false, false // A slow answer from before the change.
 	}
 	if hasChanged = common.low-common.high > Resolution; hasChanged {
-		hasStepped = common.low-common.high > next.receivedAt.Sub(r.store.sentAt)/SlewDivisor
+		hasStepped = next.isStepFrom(*r.store)
 		r.markPeersOutdated()
 	}
 	if !previous.contradicts(current.offset) {
@@ -104,9 +114,20 @@ func (r *readings) recordAnswer(answer reading, elected offset) {
 	}
 }
 
-func (r *readings) addPeer(next reading) {
+// addPeer reports whether the peer's clock has returned to the node's time in one step, after it had left that in one.
+func (r *readings) addPeer(next reading, current *decision) (hasReturned bool) {
+	index := slices.IndexFunc(r.peers, func(peer reading) bool { return peer.node == next.node })
+	if index >= 0 && current.confidence == confirmed {
+		previous := r.peers[index]
+		if next.contradicts(current.offset) {
+			next.hasStepped = previous.hasStepped || !previous.contradicts(current.offset) && next.isStepFrom(previous)
+		} else {
+			hasReturned = previous.hasStepped && next.isStepFrom(previous)
+		}
+	}
 	r.peers = append(slices.DeleteFunc(r.peers, func(peer reading) bool { return peer.node == next.node }), next)
 	r.peers = r.peers[max(0, len(r.peers)-maxPeerCount):]
+	return hasReturned
 }
 
 // markPeersOutdated follows a step. If the monotonic clock stopped instead, every earlier reading is wrong.
@@ -134,6 +155,8 @@ func (r *readings) newElection(previous decision) election {
 		votes.peers = append(votes.peers, peer.getAgedInterval())
 		if peer.isOutdated() {
 			votes.outdatedCount++
+		} else if peer.hasStepped {
+			votes.steppedCount++
 		}
 	}
 	return votes

@@ -12,7 +12,7 @@ import (
 
 func TestDriftDuringAnOutageIsNoStepOfTheStore(t *testing.T) {
 	for _, peerCount := range []int{0, 2} {
-		for outage, isUncertain := range map[time.Duration]bool{10 * time.Second: false, 50 * time.Second: true} {
+		for outage, isUncertain := range map[time.Duration]bool{2 * time.Second: false, 10 * time.Second: true, 50 * time.Second: true} {
 			synctest.Test(t, func(t *testing.T) {
 				errors := &clockErrors{peers: make([]time.Duration, peerCount)}
 				bounded := errors.newBounded()

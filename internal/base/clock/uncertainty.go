@@ -67,7 +67,7 @@ type dispute struct {
 	first, leaseEnd chain.Time
 	errorBound      interval
 	// supportedSince is since when the other nodes have supported this node's time against a store
-	// that stepped forward, so that only a pause of every node is suspected. It is zero otherwise.
+	// that stepped forward, or the store against such peers, so that only a pause is suspected. It is zero otherwise.
 	supportedSince chain.Time
 }
 
@@ -105,9 +105,9 @@ func (u *uncertainty) recordSupport(now chain.Time, isSupported bool) {
 	}
 }
 
-// recordStoreReturn follows a step of the store back to the node's time, now. It replaces the provisional ranges
+// recordReturn follows a step of the store or a peer back to the node's time, now. It replaces the provisional ranges
 // by ones that do not affect the timestamps at which only a pause was suspected.
-func (u *uncertainty) recordStoreReturn(now chain.Time) {
+func (u *uncertainty) recordReturn(now chain.Time) {
 	if u.dispute == nil || u.flapping.isActive() {
 		return
 	}
