@@ -13,6 +13,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/control/action"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
@@ -86,7 +87,7 @@ func (t *Tenant) restoreFrom(
 		return outcome, err
 	}
 	if parameters.IsDryRun {
-		outcome = t.describeRestore(ctx, target.newRecord(t.log.DurableTxid(), key), nil)
+		outcome = t.describeRestore(ctx, target.newRecord(t.log.DurableTxid(), key), knownLineages{})
 		outcome.DryRun = true
 		return outcome, t.confirmServing(ctx)
 	}
@@ -109,7 +110,7 @@ func (t *Tenant) runRestoreAttempts(ctx context.Context, target restoreTarget, o
 	// The uncompacted commits are read beside the restore, which leaves only the latest ones for its reply.
 	lineageCtx, cancelLineage := context.WithCancel(ctx)
 	defer cancelLineage()
-	waitForLineage := parallel.Start(func() (*manifest.Lineage, error) { return t.readLineage(lineageCtx, t.log.DurableTxid(), nil) })
+	waitForLineage := parallel.Start(func() (knownLineages, error) { return target.readLineages(lineageCtx), nil })
 	for {
 		switch undoTxid, err := t.runRestoration(ctx, target, options); {
 		case errors.Is(err, errStandbyFailed) && options.mayUseStandby:
@@ -122,7 +123,7 @@ func (t *Tenant) runRestoreAttempts(ctx context.Context, target restoreTarget, o
 			return outcome, err
 		default:
 			t.usage.CountCommits(1, 0)
-			if t.getBackup().Manifest().Compacted.Txid >= undoTxid {
+			if t.getBackup().Manifest().Compacted.Txid >= undoTxid && target.isOwnPoint() {
 				cancelLineage() // The manifest has it, as after a switch, which has closed the log.
 			}
 			lineage, _ := waitForLineage() // describeRestore repeats a failed read.
@@ -352,7 +353,9 @@ func (r *restoration) overwriteDatabase(ctx context.Context) (lifecycle.Event, e
 	ownership := r.tenant.GetOwnership()
 	ownership.RecordStart(r.undoTxid)
 	record := r.target.newRecord(r.undoTxid, r.options.idempotencyKey)
-	if r.tenant.host.isUpgraded() {
+	if r.tenant.isLinkToSource(record) && r.tenant.host.Membership.FormatGate.Allows(formatgate.EvidenceFormat) {
+		r.replacement.SetChanges(commitlog.EncodeReset(record.ParentTxid, record.Target.Txid))
+	} else if r.tenant.host.isUpgraded() {
 		r.replacement.SetChanges(commitlog.EncodeRestore(record.ParentTxid))
 	}
 	switch after, err := r.replacement.Commit(ctx); {

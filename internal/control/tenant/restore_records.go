@@ -107,7 +107,7 @@ func (t *Tenant) findRepeatedRestore(ctx context.Context, parameters adminapi.Re
 		return nil, failure.Errorf(failure.Conflict, "idempotency_key %q belongs to a restore of tenant %q to txid %d, not %d",
 			record.IdempotencyKey, t.name, record.Target.Txid, *txid)
 	}
-	outcome := t.describeRestore(ctx, *record, nil)
+	outcome := t.describeRestore(ctx, *record, knownLineages{})
 	outcome.Repeated, outcome.DryRun = true, parameters.IsDryRun
 	return &outcome, t.confirmServing(ctx)
 }

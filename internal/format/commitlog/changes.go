@@ -29,6 +29,22 @@ func EncodeRestore(parentTxid chain.Txid) string {
 	return string(chain.AppendUvarints([]byte(restorePrefix), uint64(parentTxid)))
 }
 
+// EncodeReset describes an in-place restore of a fork that keeps none of its own txids after originTxid,
+// and gives it the state of sourceTxid of its source. It needs format 6.
+func EncodeReset(originTxid, sourceTxid chain.Txid) string {
+	return string(chain.AppendUvarints([]byte(restorePrefix), uint64(originTxid), uint64(sourceTxid)))
+}
+
+// DecodeReset reverses EncodeReset.
+func DecodeReset(encoded string) (originTxid, sourceTxid chain.Txid, isDecoded bool) {
+	if !IsRestore(encoded) {
+		return 0, 0, false
+	}
+	decoder := chain.NewDecoder([]byte(encoded[len(restorePrefix):]))
+	originTxid, sourceTxid = chain.Txid(decoder.ReadUvarint()), chain.Txid(decoder.ReadUvarint())
+	return originTxid, sourceTxid, decoder.IsComplete()
+}
+
 // IsRestore reports whether encoded describes an in-place restore, with or without its parent txid.
 func IsRestore(encoded string) bool { return strings.HasPrefix(encoded, restorePrefix) }
 

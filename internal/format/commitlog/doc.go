@@ -12,7 +12,8 @@
 //	------------------------  ------------------------------------------------------------------------------------
 //	Changes, at most 64 KiB   Flags: 1 if the schema changed, 2 if it has row counts, 8 if it lists all rewrites,
 //	                          16 if any follow the flags, or 4 for an in-place restore, which only its parent txid
-//	                          follows. Then for each table: its name; inserted × 2, plus 1 if its definition
+//	                          follows, and from format 6 the source's txid if that parent is a fork's origin.
+//	                          Then for each table: its name; inserted × 2, plus 1 if its definition
 //	                          changed; updated; deleted.
 //
 //	Rewrites                  The number of tables, and for each: its name; 1 if rows of this commit are missing,

@@ -119,12 +119,13 @@
 //
 //	`lineage`                 Format 5: the txids above `after`, up to `through`, whose summaries compaction has
 //	                          read. Each is a commit, except the `links`: a restore's or `gap`'s `txid` and
-//	                          `parent_txid`.
+//	                          `parent_txid`. From format 6, a fork's link to its origin has `has_source_txid`, and
+//	                          the `source_txid` whose state it took.
 //
 //	`rewinds`                 Format 5: the `target_txid` and `base` of each generation with reason `rewind`, but
 //	                          the oldest. Its `parent` is any earlier txid, its base is that database under the
 //	                          next txid, and no segment has that transaction. It starts an ownership epoch. The
-//	                          target's path expires only with it.
+//	                          target's path expires only once it has a snapshot and is older than retention.
 //
 //	`damaged`, `lost`         Objects that repair could not replace, and the txid ranges that depend on them or
 //	                          are in a gap. A mark with the manifest's own key stands for valid objects that

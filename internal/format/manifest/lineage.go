@@ -26,6 +26,10 @@ type Link struct {
 	ParentTxid chain.Txid `json:"parent_txid"`
 	// IsGap is set if the txids between the two were never read.
 	IsGap bool `json:"gap,omitempty"`
+	// SourceTxid is the state of a fork's source that Txid has, if ParentTxid is the origin and HasSourceTxid is set.
+	// Both need format 6.
+	SourceTxid    chain.Txid `json:"source_txid,omitempty"`
+	HasSourceTxid bool       `json:"has_source_txid,omitempty"`
 }
 
 // GetLineage returns a copy of m.Lineage, or else the empty lineage at the tenant's first txid.
@@ -59,6 +63,8 @@ func (l *Lineage) AddRecord(record chain.Record) {
 	}
 	if parentTxid, isRestore := commitlog.DecodeRestore(record.Summary.Changes); isRestore && parentTxid < record.Txid {
 		l.addLink(Link{Txid: record.Txid, ParentTxid: parentTxid})
+	} else if originTxid, sourceTxid, isReset := commitlog.DecodeReset(record.Summary.Changes); isReset && originTxid < record.Txid {
+		l.addLink(Link{Txid: record.Txid, ParentTxid: originTxid, SourceTxid: sourceTxid, HasSourceTxid: true})
 	} else if commitlog.IsOrdinaryCommit(record.Summary.Changes) {
 		l.Through = record.Txid
 	} else {
@@ -98,7 +104,22 @@ func (l *Lineage) isInGap(txid chain.Txid) bool {
 	return slices.ContainsFunc(l.Links, func(link Link) bool { return link.IsGap && link.ParentTxid < txid && txid < link.Txid })
 }
 
-// CountDiscardedCommits returns how many commits have led to the state at head, but not to that at target.
+// FindSourceLink returns the last link through which the state at txid continues a state of the source of a fork.
+// If there is none, the link has originTxid as each of its txids.
+func (l *Lineage) FindSourceLink(txid, originTxid chain.Txid) Link {
+	for _, link := range slices.Backward(l.Links) {
+		if link.Txid > txid {
+			continue
+		}
+		if link.ParentTxid == originTxid && !link.IsGap {
+			return link
+		}
+		txid = link.ParentTxid
+	}
+	return Link{Txid: originTxid, ParentTxid: originTxid, SourceTxid: originTxid, HasSourceTxid: true}
+}
+
+// CountDiscardedCommits returns how many of the tenant's own commits have led to the state at head, but not to that at target.
 // A restore is not a commit, and the commits that it discarded do not count again.
 // isKnown is false if the path between the two leaves the range of l.
 func (l *Lineage) CountDiscardedCommits(head, target chain.Txid) (count uint64, isKnown bool) {
