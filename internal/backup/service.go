@@ -25,6 +25,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/task"
+	"bilberry.dev/bilberry/internal/format/manifest"
 )
 
 // Service runs the backup jobs of one node incarnation.
@@ -101,6 +102,17 @@ func (s *Service) NotifyPublished(id chain.TenantID) {
 	if tenant != nil {
 		tenant.planner.Wake(min(scheduler.MinPeriod, s.options.CompactionInterval/2))
 	}
+}
+
+// FindManifest returns the last committed manifest of id, or nil unless this node owns that tenant.
+func (s *Service) FindManifest(id chain.TenantID) *manifest.Manifest {
+	s.mutex.Lock()
+	tenant := s.tenants[id]
+	s.mutex.Unlock()
+	if tenant == nil {
+		return nil
+	}
+	return tenant.Manifest()
 }
 
 // NotifyIndexLost is the stream writer's OnIndexLost callback. Whatever destroyed the index may have destroyed

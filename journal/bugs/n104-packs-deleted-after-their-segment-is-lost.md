@@ -8,6 +8,6 @@
 
 **Fix:** A repair finds the segment's pieces in the directories of the packs that the index still lists, by bisection on their closed times. It skips the slots after a seal. After a recent change of owner it searches every stream whose index has the tenant. A node deletes no pack of its own stream while one of its tenants has [pending damage](e403-position-advances-after-damage.md). The cost is a read of each pack in the time range of a segment that has no other source.
 
-Packs are still deleted without another read of their segment, so damage that nothing has met by then is not repaired from them. Nothing holds the packs of an abandoned stream beyond `gc_grace`.
+Damage that nothing has met is found by [a read before the deletion](v4-packs-deleted-without-reading-their-segment.md).
 
 **Test:** `internal/backup/compacted_packs_test.go`. Tests that need a segment to stay lost now delete its packs too.

@@ -63,6 +63,8 @@ type Coordinator struct {
 	Recover func(context.Context, chain.StreamID) error
 	// CheckStoreIsActive, if set, fails while no node may serve the bucket, so that none could take a tenant.
 	CheckStoreIsActive func() error
+	// CheckSegments, if set, precedes the deletion of packs.
+	CheckSegments stream.SegmentCheckFunc
 	// Prepare, if set, runs on the first replica of a sealed stream that is likely to be abandoned.
 	Prepare         func(context.Context, chain.StreamID, *pack.Index)
 	SuspectTimeout  time.Duration
@@ -182,7 +184,7 @@ func (c *Coordinator) collectPacks(ctx context.Context, id chain.StreamID) error
 	store := c.Store
 	done, err := stream.CollectAbandoned(ctx, store, id, c.Clock, c.GCGrace, func(ctx context.Context, tenant chain.TenantID) (chain.Txid, error) {
 		return catalog.ReadCompactedTxid(ctx, store, tenant)
-	})
+	}, c.CheckSegments)
 	if stream.IsIndexLost(err) {
 		slog.Warn("the packs of an abandoned stream are kept, because its index is lost", "stream", id, "error", err)
 		return nil

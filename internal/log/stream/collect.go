@@ -35,6 +35,7 @@ type collector struct {
 	clock            clock.Clock
 	grace            time.Duration
 	getCompactedTxid CompactedTxidFunc
+	checkSegments    SegmentCheckFunc
 
 	lastPassTime, lastSweepTime time.Time
 	// sweptKey is where the next sweep starts, because a versioned bucket scans a delete marker for each
@@ -107,6 +108,11 @@ func (c *collector) deleteReleasedPacks(ctx context.Context) error {
 	if len(expired) == 0 || w.hasPackHolder() {
 		return nil
 	}
+	if w.mayHavePieces(expired) {
+		if err := w.checkReplacements(ctx, &index, expired, c.checkSegments); err != nil || w.hasPackHolder() {
+			return err
+		}
+	}
 	if err := w.collectRuns(ctx, cutoff, &index); err != nil {
 		return err
 	}
@@ -172,7 +178,7 @@ func removeCompacted(index *pack.Index, compactedTxids map[chain.TenantID]chain.
 // reports done once only the index and empty seals remain. Any node may call it at any time.
 func CollectAbandoned(
 	ctx context.Context, store objectstore.Store, id chain.StreamID,
-	wallClock clock.Clock, grace time.Duration, getCompactedTxid CompactedTxidFunc,
+	wallClock clock.Clock, grace time.Duration, getCompactedTxid CompactedTxidFunc, checkSegments SegmentCheckFunc,
 ) (done bool, err error) {
 	objects := storage{store, id}
 	stored, err := objects.healIndex(ctx)
@@ -187,6 +193,9 @@ func CollectAbandoned(
 	}
 	cutoff := wallClock.Now().Add(-max(grace, minGrace))
 	expired := stored.FindReleased(cutoff)
+	if err := objects.checkReplacements(ctx, &stored.Index, expired, checkSegments); err != nil {
+		return false, err
+	}
 	if err := objects.collectRuns(ctx, cutoff, &stored.Index); err != nil {
 		return false, err
 	}

@@ -91,7 +91,7 @@ func TestAbandonedStreamIsCollectedExceptForItsSeal(t *testing.T) {
 			defer advanceTime(gcGrace)
 			return stream.CollectAbandoned(f.Context(), f.store, streamID, nil, gcGrace, func(context.Context, chain.TenantID) (chain.Txid, error) {
 				return compactedTxid, nil
-			})
+			}, nil)
 		}
 		_, err := collect(1)
 		require.ErrorContains(f, err, "is sealed")
@@ -130,7 +130,7 @@ func TestCollectedSealKeepsItsFenceAndLosesItsData(t *testing.T) {
 				require.NoError(f, stream.Abandon(f.Context(), f.store, streamID, 1))
 				collect = func(compactedTxid chain.Txid) {
 					_, err := stream.CollectAbandoned(f.Context(), f.store, streamID, nil, gcGrace,
-						func(context.Context, chain.TenantID) (chain.Txid, error) { return compactedTxid, nil })
+						func(context.Context, chain.TenantID) (chain.Txid, error) { return compactedTxid, nil }, nil)
 					require.NoError(f, err)
 				}
 			} else {
@@ -179,7 +179,7 @@ func TestLostManifestIsNotReportedAsALostIndex(t *testing.T) {
 		f.sealEpoch()
 		require.NoError(f, stream.Abandon(f.Context(), f.store, streamID, 1))
 		_, err := stream.CollectAbandoned(f.Context(), f.store, streamID, nil, gcGrace,
-			func(context.Context, chain.TenantID) (chain.Txid, error) { return 0, objectstore.ErrNotFound })
+			func(context.Context, chain.TenantID) (chain.Txid, error) { return 0, objectstore.ErrNotFound }, nil)
 		require.Error(f, err)
 		require.False(f, stream.IsIndexLost(err))
 	})

@@ -146,7 +146,7 @@ func (e *Eraser) EraseFromOtherStream(ctx context.Context, id chain.StreamID, te
 
 // collectAbandonedStream makes one pass that releases packs, and one that deletes them.
 func (e *Eraser) collectAbandonedStream(ctx context.Context, id chain.StreamID) error {
-	isDone, err := CollectAbandoned(ctx, e.Store, id, e.Clock, minGrace, e.CompactedTxid)
+	isDone, err := CollectAbandoned(ctx, e.Store, id, e.Clock, minGrace, e.CompactedTxid, nil)
 	if isDone {
 		return err
 	}
@@ -156,7 +156,7 @@ func (e *Eraser) collectAbandonedStream(ctx context.Context, id chain.StreamID) 
 	if err != nil || !contextutil.Sleep(ctx, minGrace) {
 		return err
 	}
-	_, err = CollectAbandoned(ctx, e.Store, id, e.Clock, minGrace, e.CompactedTxid)
+	_, err = CollectAbandoned(ctx, e.Store, id, e.Clock, minGrace, e.CompactedTxid, nil)
 	return err
 }
 

@@ -67,7 +67,7 @@ func TestSealStoresBulkTransactionsUnderTheStreamAndItsCollectorDeletesThem(t *t
 		require.NoError(f, stream.Abandon(f.Context(), f.store, streamID, f.writer.Epoch()))
 		collect := func(compactedTxid chain.Txid) bool {
 			isDone, err := stream.CollectAbandoned(f.Context(), f.store, streamID, nil, gcGrace,
-				func(context.Context, chain.TenantID) (chain.Txid, error) { return compactedTxid, nil })
+				func(context.Context, chain.TenantID) (chain.Txid, error) { return compactedTxid, nil }, nil)
 			require.NoError(f, err)
 			return isDone
 		}

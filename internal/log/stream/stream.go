@@ -91,6 +91,8 @@ type Options struct {
 	BeforeFence func(context.Context)
 	// CompactedTxid is polled for detached tenants. If nil, only SetCompacted releases their pieces.
 	CompactedTxid CompactedTxidFunc
+	// CheckSegments, if set, precedes the deletion of packs.
+	CheckSegments SegmentCheckFunc
 }
 
 func (o Options) applyDefaults() Options {

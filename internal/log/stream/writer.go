@@ -100,6 +100,7 @@ func (w *Writer) Run(ctx context.Context, log Log, options Options) error {
 		check: clockCheck{last: newSettledVerdict(index.ClosedTime)},
 	}
 	packCollector := &collector{writer: w, clock: options.Clock, grace: max(options.GCGrace, minGrace), getCompactedTxid: options.CompactedTxid}
+	packCollector.checkSegments = options.CheckSegments
 	group.Go(func() error { return builder.run(ctx) })
 	group.Go(func() error { return builder.watchLog(ctx) })
 	group.Go(func() error { return packPublisher.run(ctx) })

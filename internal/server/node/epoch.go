@@ -177,6 +177,7 @@ func (n *node) newStreamOptions(current *runningEpoch, indexLost contextutil.Sig
 		ConfirmOwnership:  current.Leader.ConfirmOwnership,
 		BeforeFence:       backups.RewriteLostManifests,
 		OnPublished:       backups.NotifyPublished,
+		CheckSegments:     n.newSegmentCheck(backups),
 		OnIndexLost: func() {
 			backups.NotifyIndexLost()
 			n.router.ReportStoreLoss()

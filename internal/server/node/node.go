@@ -211,6 +211,7 @@ func (n *node) newCoordinator() *failover.Coordinator {
 	return &failover.Coordinator{
 		Prepare:            n.packs.Prefetch,
 		CheckStoreIsActive: n.record.GetRefusal,
+		CheckSegments:      n.newSegmentCheck(nil),
 		Store:              n.store,
 		Members:            n.membership,
 		Directory:          n.membership.Directory,
