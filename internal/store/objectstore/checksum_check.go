@@ -34,7 +34,10 @@ func (c *Client) sendWrongChecksum(ctx context.Context, target *endpoint) (isRef
 	probe := &upload{client: c, key: key, data: []byte(key), checksum: computeCRC32C([]byte("other content"))}
 	options := callOptions{method: MethodPut, key: key, class: classWrite, stallAfter: bulkStallAfter}
 	isRefused, err := executeCall(ctx, target, options, func(ctx context.Context) (bool, error) {
-		_, err := probe.sendAttempt(ctx, target, UnknownETag)
+		_, err := probe.sendAttempt(ctx, target, "") // A bucket policy may refuse every PUT without a condition.
+		if getStatusCode(err) == http.StatusPreconditionFailed {
+			return false, nil // The store has accepted an earlier attempt.
+		}
 		if getStatusCode(err) == http.StatusBadRequest && slices.Contains(checksumRefusalCodes, getErrorCode(err)) {
 			return true, nil
 		}

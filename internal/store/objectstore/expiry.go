@@ -110,31 +110,33 @@ type probeAnswer struct {
 // probeDeadline reports whether target applies the deadline of a presigned
 // request within its second, and the condition and checksum as for any other.
 func (c *Client) probeDeadline(ctx context.Context, target *endpoint, key string) (passes bool, err error) {
-	send := func(checksum, expectedETag string, deadline time.Time) (answer probeAnswer) {
+	// Every request is create-only, because a bucket policy may refuse a PUT without a condition.
+	send := func(checksum string, deadline time.Time) (answer probeAnswer) {
 		if err != nil {
 			return answer
 		}
 		probe := &upload{client: c, key: key, data: []byte(key), checksum: checksum}
 		options := callOptions{method: MethodPut, key: key, class: classWrite, stallAfter: bulkStallAfter}
 		answer, err = executeCall(ctx, target, options, func(ctx context.Context) (probeAnswer, error) {
-			return readProbeAnswer(probe.sendPresigned(ctx, target, expectedETag, deadline))
+			return readProbeAnswer(probe.sendPresigned(ctx, target, "", deadline))
 		})
 		return answer
 	}
 	checksum, future := computeCRC32C([]byte(key)), time.Now().Add(presignedLifetime/2)
-	if send(checksum, UnknownETag, future).status != http.StatusOK {
+	if target.validatesChecksums.Load() && send(computeCRC32C(nil), future).status != http.StatusBadRequest {
 		return false, err
 	}
-	if target.validatesChecksums.Load() && send(computeCRC32C(nil), UnknownETag, future).status != http.StatusBadRequest {
+	// The condition fails if the response to an earlier attempt was lost.
+	if status := send(checksum, future).status; status != http.StatusOK && status != http.StatusPreconditionFailed {
 		return false, err
 	}
-	answer := send(checksum, "", future)
+	answer := send(checksum, future)
 	if answer.status != http.StatusPreconditionFailed {
 		return false, err
 	}
 	for range maxExpiryProbeCount {
 		deadline := answer.date
-		if answer = send(checksum, UnknownETag, deadline); answer.status != http.StatusForbidden || deadline.IsZero() {
+		if answer = send(checksum, deadline); answer.status != http.StatusForbidden || deadline.IsZero() {
 			return false, err
 		} else if answer.date.Equal(deadline) {
 			return true, nil
