@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"slices"
 	"sync/atomic"
@@ -13,9 +12,6 @@ import (
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/formatgate"
-	"bilberry.dev/bilberry/internal/format/pack"
-	"bilberry.dev/bilberry/internal/log/stream"
-	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
 const formatCheckInterval = 2 * time.Second
@@ -155,7 +151,7 @@ func (u *FormatUpgrade) findFormatLimitAmong(ctx context.Context, nodes []string
 	return limit, nil
 }
 
-// readMaxFormat returns the highest format that node is known to read, or the current one if it holds no data.
+// readMaxFormat returns the highest format that node is known to read, or the current one if it is removed.
 func (u *FormatUpgrade) readMaxFormat(ctx context.Context, node string) (int, error) {
 	stored, err := u.Membership.reloadRecord(ctx, node)
 	switch {
@@ -170,27 +166,10 @@ func (u *FormatUpgrade) readMaxFormat(ctx context.Context, node string) (int, er
 	}
 	// The stored max_format says nothing about the next process: the node may be down for a rollback,
 	// and the release that it was rolled back to may have kept that field.
-	if hasLeft, err := u.hasLeftCluster(ctx, stored); !hasLeft {
-		return stored.Version, err
+	if !stored.Removed {
+		return stored.Version, nil
 	}
 	return formatgate.CurrentFormat, nil
-}
-
-// hasLeftCluster reports whether the unreachable node of record is removed, or is drained and stopped.
-func (u *FormatUpgrade) hasLeftCluster(ctx context.Context, record Record) (bool, error) {
-	if record.Removed || !record.Draining {
-		return record.Removed, nil
-	}
-	index, err := stream.ReadIndex(ctx, u.Membership.store, record.Stream())
-	switch {
-	case errors.Is(err, objectstore.ErrNotFound):
-		return record.CreatedStreamNumber < record.StreamNumber, nil // Otherwise the index is lost.
-	case err != nil:
-		return false, err
-	}
-	// Draining is set when a drain begins. An abandoned index keeps the tenants that were attached when its node stopped.
-	isStopped := index.State == pack.StateAbandoned || index.State == pack.StateSealed
-	return isStopped && !hasAttachedTenant(index) && !u.Membership.MayOwnTenants(ctx, record.Node), nil
 }
 
 // checkFormat refuses a node that cannot read what this node writes, so that it receives no tenant and no log.

@@ -115,21 +115,26 @@ func TestNodeThatDiedBeforeItsDrainEndedKeepsTheFormatGateClosed(t *testing.T) {
 				fleet.IsPoweredOff.Store(true)
 				time.Sleep(time.Minute)
 				checkUpgrade(t, upgraded)
-				require.Equal(t, state == "drained", upgraded.FormatGate.Allows(formatgate.CurrentFormat))
+				require.False(t, upgraded.FormatGate.Allows(formatgate.CurrentFormat))
 			})
 		})
 	}
 }
 
-func TestDrainedAndStoppedNodeDoesNotKeepTheFormatGateClosed(t *testing.T) {
+func TestDrainedAndStoppedNodeKeepsTheFormatGateClosedUntilItIsRemoved(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fleet := newMemoryFleet()
-		_, err := fleet.addNode(t, "").Register(t.Context(), func(record *Record) { record.MaxFormat, record.Draining = formatgate.MinPeerFormat, true })
+		drained := fleet.addNode(t, "")
+		_, err := drained.Register(t.Context(), func(record *Record) { record.MaxFormat, record.Draining = formatgate.MinPeerFormat, true })
 		require.NoError(t, err)
 		upgraded := fleet.addNode(t, "")
 		require.NotEmpty(t, checkUpgrade(t, upgraded).GetAwaitedNode())
 		fleet.IsPoweredOff.Store(true)
 		time.Sleep(time.Minute)
+		checkUpgrade(t, upgraded)
+		require.False(t, upgraded.FormatGate.Allows(formatgate.CurrentFormat))
+		_, err = drained.Register(t.Context(), func(record *Record) { record.Removed = true })
+		require.NoError(t, err)
 		checkUpgrade(t, upgraded)
 		require.True(t, upgraded.FormatGate.Allows(formatgate.CurrentFormat))
 	})
