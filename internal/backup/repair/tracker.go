@@ -56,6 +56,9 @@ type Tracker struct {
 	// countedKeys has the keys that countHistoryDamage has counted since history was last empty.
 	countedKeys map[string]bool
 	isClosed    bool
+	// fallbackLossCount counts the calls of holdIfFallbackIsLost that held the position, and
+	// checkedFallbackLossCount those that a later check of the latest path has answered.
+	fallbackLossCount, checkedFallbackLossCount uint64
 }
 
 // confirmedDamage has the keys of damaged objects, and the transactions that may need them.
@@ -174,7 +177,7 @@ func (t *Tracker) update(change func()) {
 	m := t.Repairer.Committer.Manifest()
 	// The position must not pass one that a later owner would resume.
 	isHoldStored := m.PendingDamage != nil && !m.PendingDamage.IsHistoryOnly && len(t.history.keys) > 0
-	isHeld := isHoldStored || t.needsHold(t.latest, t.history) || len(t.listReportedKeys(m, false)) > 0
+	isHeld := isHoldStored || t.needsHold(t.latest, t.history) || len(t.listReportedKeys(m, false)) > 0 || t.awaitsLatestCheck()
 	t.Repairer.Position.SetPendingDamage(isHeld, t.latest.affected, t.history.affected)
 	t.HoldPacks(t.Repairer.Tenant.ID, len(t.reported)+len(t.latest.keys)+len(t.history.keys) > 0 && !t.isClosed)
 }
@@ -269,6 +272,7 @@ func (t *Tracker) storeConfirmed(ctx context.Context, found scrub.Result) error 
 		return err
 	}
 	t.countHistoryDamage(ctx, history)
+	t.holdIfFallbackIsLost(history)
 	return nil
 }
 
@@ -396,7 +400,7 @@ func (t *Tracker) listHistoryKeys() []string {
 func (t *Tracker) needsVerification(m *manifest.Manifest) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return len(t.latest.keys) > 0 || (m.PendingDamage != nil && len(t.history.keys) == 0)
+	return len(t.latest.keys) > 0 || t.awaitsLatestCheck() || (m.PendingDamage != nil && len(t.history.keys) == 0)
 }
 
 // resolveLatestKeys states that the objects at keys are intact, replaced or marked.

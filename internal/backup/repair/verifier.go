@@ -279,6 +279,7 @@ func (v *Verifier) checkData(ctx context.Context, check *Check, scan *Scan, hist
 	defer v.isChecking.Store(false)
 	isExplicit, err := scheduler.IsExplicit(ctx), v.checkOwnership(ctx)
 	suspensionCount, isSuspended := v.Repairer.Position.GetSuspension()
+	endFallbackHold, hasFallbackHold := v.Tracker.beginLatestCheck()
 	if isExplicit {
 		err = cmp.Or(err, v.Reporter.recordUnreported(ctx, all))
 		// The request has cancelled the background check. If it ended with its client, a
@@ -301,7 +302,7 @@ func (v *Verifier) checkData(ctx context.Context, check *Check, scan *Scan, hist
 		return err
 	}
 	found, isScanned := scrub.Result{}, false
-	if len(all)+len(known)+len(suspectTxids)+len(pendingKeys) == 0 && !isSuspended {
+	if len(all)+len(known)+len(suspectTxids)+len(pendingKeys) == 0 && !isSuspended && !hasFallbackHold {
 		found, isScanned = v.waitForScan(ctx, scan)
 	}
 	if !isScanned {
@@ -315,6 +316,7 @@ func (v *Verifier) checkData(ctx context.Context, check *Check, scan *Scan, hist
 		return err
 	}
 	v.Repairer.Position.Resume(suspensionCount)
+	endFallbackHold()
 	// This may restore a whole database, so it follows the repair that protects new commits.
 	return v.Repairer.recoverLostRanges(ctx)
 }
