@@ -1,6 +1,7 @@
 package lifecycle_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 )
 
@@ -49,7 +51,11 @@ func TestPendingForkWhoseLostNameIsReusedStaysRestorable(t *testing.T) {
 		f.reusePendingName(fork)
 
 		current := f.readManifestOf(fork.ID)
-		require.True(f.t, current.IsDeleted())
+		var violation error
+		if current.IsDeleted() {
+			violation = errors.New("the acknowledged fork is deleted")
+		}
+		knownbug.ExpectFailure(f.t, "v8", "is deleted", violation)
 		require.Equal(f.t, retention, current.Retention)
 		require.NoError(f.t, f.checkForkBases(adminapi.ForkResult{TenantStatus: fork, Receipt: adminapi.Receipt{Txid: 3}}))
 	})

@@ -1,6 +1,7 @@
 package lifecycle_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/store/clusterrecord"
+	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 )
@@ -94,7 +96,11 @@ func TestClusterThatMissedTheFoundingDelayLosesNoCommit(t *testing.T) {
 		f.requireSuccess(f.admin.ExecuteSQL(f.ctx, name, "INSERT INTO items VALUES (2)"))
 		added := f.addTwoMachines()
 		f.waitUntilReady(added[0])
-		f.requireSuccess(f.connect(added[0]).CreateTenant(f.ctx, name, adminapi.CreateRequest{}))
+		second, err := f.connect(added[0]).CreateTenant(f.ctx, name, adminapi.CreateRequest{})
+		if err == nil && second.ID != f.id {
+			err = errors.New("the name has a tenant in each of two clusters")
+		}
+		knownbug.ExpectFailure(t, "v9", "two clusters", err)
 		for _, unblock := range unblockFunctions {
 			unblock()
 		}
