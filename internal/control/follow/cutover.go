@@ -172,6 +172,12 @@ func (f *Feed) prepareCutover(ctx context.Context, id string, isDryRun bool) (re
 	if result.Txid, result.Checksum = verified.Txid, verified.Checksum; isDryRun {
 		return result, nil
 	}
+	// The agent fences the file only with the schema that it has verified, which this proves to be the checked one.
+	if headCookie, err := f.readHeadSchemaCookie(ctx); err != nil {
+		return result, err
+	} else if headCookie != schemaCookie {
+		return result, newSchemaChangeError(f.tenant.GetManifest().Name)
+	}
 	defer f.updateAttempt(id, func(*attempt) {})
 	return result, f.tenant.UpdateManifest(ctx, func(next *manifest.Manifest) error {
 		if next.Source.Epoch != verified.Session.Epoch {
@@ -188,6 +194,18 @@ func readSchemaCookie(ctx context.Context, pages chain.PageSource) (uint32, erro
 	firstPage := make([]byte, pages.PageSize())
 	err := pages.ReadPages(ctx, 1, firstPage)
 	return decodeSchemaCookie(firstPage), err
+}
+
+func (f *Feed) readHeadSchemaCookie(ctx context.Context) (schemaCookie uint32, _ error) {
+	err := f.tenant.ReadPages(ctx, func(pages chain.PageSource) (err error) {
+		schemaCookie, err = readSchemaCookie(ctx, pages)
+		return err
+	})
+	return schemaCookie, err
+}
+
+func newSchemaChangeError(name string) error {
+	return failure.Errorf(failure.Conflict, "the cutover of tenant %q was aborted, because its schema changed after the checks; repeat it", name)
 }
 
 // waitForAgent is waitUntil, but fails with the attempt id, and aborts that if the agent stays silent.
@@ -298,11 +316,7 @@ func (f *Feed) applyReport(ctx context.Context, report sourceapi.CutoverReport) 
 // finishCutover makes the tenant writable at head. Its duration does not depend on the size of the database.
 func (f *Feed) finishCutover(ctx context.Context, report sourceapi.CutoverReport, head chain.Position) error {
 	id, m := report.Cutover.Attempt, f.tenant.GetManifest()
-	var schemaCookie uint32
-	err := f.tenant.ReadPages(ctx, func(pages chain.PageSource) (err error) {
-		schemaCookie, err = readSchemaCookie(ctx, pages)
-		return err
-	})
+	schemaCookie, err := f.readHeadSchemaCookie(ctx)
 	if err == nil {
 		err = f.tenant.Confirm(ctx, head.Txid, false)
 	}
@@ -310,8 +324,7 @@ func (f *Feed) finishCutover(ctx context.Context, report sourceapi.CutoverReport
 		return err
 	}
 	if schemaCookie != m.Source.Cutover.SchemaCookie {
-		return f.abortAttempt(ctx, id, failure.Errorf(failure.Conflict,
-			"the cutover of tenant %q was aborted, because its schema changed after the checks; repeat it", m.Name))
+		return f.abortAttempt(ctx, id, newSchemaChangeError(m.Name))
 	}
 	clock := f.service.options.Clock
 	f.updateAttempt(id, func(running *attempt) { running.pausedAt = report.PausedAt })

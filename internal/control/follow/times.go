@@ -2,6 +2,7 @@ package follow
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
@@ -24,7 +25,10 @@ type timePlan struct {
 }
 
 // planTimes times transactions, which follow head. No commit may be at or before closedTime, or after now.
-func planTimes(head chain.Position, closedTime, now chain.Time, transactions []sourceapi.Transaction) (plan timePlan) {
+// listed has the periods of the manifest.
+func planTimes(
+	head chain.Position, closedTime, now chain.Time, transactions []sourceapi.Transaction, listed []manifest.SourcePeriod,
+) (plan timePlan) {
 	for index, transaction := range transactions {
 		commitTime := max(min(transaction.NotAfter, now), closedTime+1)
 		notBefore := transaction.NotBefore
@@ -39,6 +43,12 @@ func planTimes(head chain.Position, closedTime, now chain.Time, transactions []s
 			period.FromTime = max(period.FromTime, closedTime+1)
 			if changesNothing(transaction, head) {
 				period.ToTxid = txid
+			}
+			// A commit that a paused agent read late has a time after those of the commits that it then missed.
+			for _, earlier := range slices.Concat(listed, plan.periods) {
+				if earlier.IsCaptured && earlier.ToTime > notBefore {
+					period.FromTxid, period.FromTime = min(period.FromTxid, earlier.FromTxid), min(period.FromTime, max(earlier.FromTime, notBefore+1))
+				}
 			}
 			if verified := transaction.Verified; verified.Time > 0 {
 				period.FromTxid, period.FromTime = min(period.FromTxid, verified.Txid), min(period.FromTime, verified.Time+1)
@@ -71,7 +81,7 @@ func (f *Feed) assignTimes(ctx context.Context, head chain.Position, transaction
 	if !first.IsResync || !changesNothing(first, head) {
 		closedTime = max(closedTime, head.Time)
 	}
-	plan := planTimes(head, closedTime, f.service.options.Clock.Now(), transactions)
+	plan := planTimes(head, closedTime, f.service.options.Clock.Now(), transactions, f.tenant.GetManifest().Source.Periods)
 	if len(plan.periods) == 0 {
 		return plan.times, nil
 	}

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,6 +45,9 @@ type capture struct {
 	isAuditRequested       bool
 	nextRequestedAuditTime time.Time
 	busyDelay              time.Duration
+	// missedRestartWALBytes is the size of the WAL with missedRestartSalt when the agent first kept it from restarting, or 0.
+	missedRestartWALBytes int64
+	missedRestartSalt     uint64
 }
 
 // runCapture opens the file and follows it until ctx ends or the file has to be opened again.
@@ -61,7 +65,7 @@ func (f *follower) runCapture(ctx context.Context) (err error) {
 	defer func() {
 		f.updateStatus(func() { f.reader, f.walBytes, f.blocksWrites, f.isResyncing = nil, 0, false, false })
 		f.agent.poller.remove(c.polled)
-		c.endScan(errors.New("the file was closed"))
+		c.endScan(fmt.Errorf("the file was closed: %v", cmp.Or(err, ctx.Err())))
 		err = errors.Join(err, c.storeCursor(true), c.reader.Close())
 	}()
 	return c.run(ctx)
@@ -153,7 +157,7 @@ func (c *capture) runStep() (delay time.Duration, err error) {
 
 // readCommits spools every commit that the wal-index has now.
 func (c *capture) readCommits() error {
-	c.updateStatus(func() { c.reader.SetWALRetained(c.isCuttingOver) })
+	c.updateStatus(func() { c.reader.SetWALRetained(c.isCuttingOver || c.scan != nil && c.scan.retainsWAL) })
 	cause, err := c.reader.Refresh()
 	if err != nil {
 		return err
@@ -208,9 +212,15 @@ func (c *capture) readCommit() error {
 	entry.Kind, entry.Pages = spool.Commit, c.encoder.takePatches()
 	entry.NotBefore, entry.NotAfter = max(c.agent.clock.Convert(transaction.NotBefore), 0), c.agent.clock.Convert(transaction.NotAfter)
 	isFence := c.isWritingFence || transaction.Cursor.IsFenced != c.state.Cursor.IsFenced
-	if isFence && c.hashes.sum == c.state.Base.Checksum {
+	switch isChanged := c.hashes.sum != c.state.Base.Checksum; {
+	case transaction.IsMerged:
+		c.logger.Warn("commits are uncaptured, because a descriptor that never opened the WAL overlapped their checkpoint")
+		if entry.Kind = spool.Resync; isChanged {
+			c.state.Base.Txid++
+		}
+	case isFence && !isChanged:
 		entry.Kind = spool.StateOnly
-	} else {
+	default:
 		c.state.Base.Txid++
 		c.agent.commitCount.Add(1)
 	}
@@ -264,10 +274,15 @@ func (c *capture) storeCursor(isClosing bool) error {
 
 // handleCheckpoint lets the WAL restart after the application has checkpointed it. It may shorten delay.
 func (c *capture) handleCheckpoint(delay time.Duration) (time.Duration, error) {
+	walBytes := c.reader.GetWALBytes()
+	if salt := c.reader.GetCursor().Salt; salt != c.missedRestartSalt {
+		c.missedRestartSalt, c.missedRestartWALBytes = salt, 0
+	}
 	if err := c.allowRestart(); err != nil || !c.reader.TakeMissedRestart() {
 		return delay, err
 	}
-	if c.reader.GetWALBytes() < c.agent.options.WriteLockWALBytes {
+	// The write lock fails a deferred transaction at once, so only growth that the agent has caused justifies it.
+	if c.missedRestartWALBytes = cmp.Or(c.missedRestartWALBytes, walBytes); walBytes-c.missedRestartWALBytes < c.agent.options.WriteLockWALBytes {
 		c.reader.WaitForCheckpoint()
 		return 0, nil
 	}

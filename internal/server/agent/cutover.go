@@ -63,6 +63,8 @@ func (f *follower) runCutover(ctx context.Context, cutover sourceapi.Cutover, is
 	f.updateStatus(func() { f.isCuttingOver = true })
 	defer f.captureWake.Notify()
 	defer f.updateStatus(func() { f.isCuttingOver = false })
+	// verifiedCookie stays nil if an earlier process has verified the file.
+	var verifiedCookie *uint32
 	for {
 		report := sourceapi.CutoverReport{Cutover: cutover}
 		var base sourceapi.Base
@@ -70,10 +72,11 @@ func (f *follower) runCutover(ctx context.Context, cutover sourceapi.Cutover, is
 		switch cutover.Step {
 		case sourceapi.StepVerify:
 			f.logger.Info("verifying the file for a cutover")
-			base, err = f.auditFile(ctx)
+			verifiedCookie = new(uint32)
+			base, err = f.auditFile(ctx, verifiedCookie)
 		case sourceapi.StepFence:
 			var pauseTime time.Time
-			if base, pauseTime, err = f.fenceFile(ctx, cutover.Attempt, isResumed); !pauseTime.IsZero() {
+			if base, pauseTime, err = f.fenceFile(ctx, cutover.Attempt, isResumed, verifiedCookie); !pauseTime.IsZero() {
 				report.PausedAt = f.agent.clock.Convert(pauseTime)
 			}
 		case sourceapi.StepDone:
@@ -131,30 +134,49 @@ func (f *follower) callCapture(ctx context.Context, request func(*capture) error
 	}
 }
 
-// auditFile returns a delivered state that the file had in every page.
-func (f *follower) auditFile(ctx context.Context) (sourceapi.Base, error) {
+// auditFile returns a delivered state that the file had in every page. It sets schemaCookie to that of an earlier one.
+func (f *follower) auditFile(ctx context.Context, schemaCookie *uint32) (sourceapi.Base, error) {
 	for {
 		results := make(chan auditResult, 1)
-		if err := f.callCapture(ctx, func(c *capture) error {
-			if err := c.reader.CheckFenceable(); err != nil {
-				return err
+		err := f.callCapture(ctx, func(c *capture) (err error) {
+			if *schemaCookie, err = c.prepareCutover(); err == nil {
+				c.startAudit(results)
 			}
-			c.startAudit(results)
-			return nil
-		}); err != nil {
-			return sourceapi.Base{}, err
+			return err
+		})
+		if err == nil {
+			result := <-results
+			if err = result.err; err == nil {
+				return result.base, f.waitForDelivery(ctx, result.base.Txid)
+			}
 		}
-		if result := <-results; result.err == nil {
-			return result.base, f.waitForDelivery(ctx, result.base.Txid)
-		} else if !errors.Is(result.err, errScanInterrupted) || !contextutil.Sleep(ctx, cutoverRetryDelay) {
-			return sourceapi.Base{}, result.err
+		if !errors.Is(err, errScanInterrupted) && ignoreRetryable(err) != nil || !contextutil.Sleep(ctx, cutoverRetryDelay) {
+			return sourceapi.Base{}, err
 		}
 	}
 }
 
+// prepareCutover returns the schema cookie of a file that is captured and can be fenced.
+func (c *capture) prepareCutover() (schemaCookie uint32, err error) {
+	var problem string
+	c.updateStatus(func() { problem = c.captureProblem })
+	// A refused file is busy each time that it is opened again.
+	if err = c.catchUp(); errors.Is(err, walreader.ErrBusy) && problem != "" && c.scan == nil {
+		return 0, fmt.Errorf("%w: %s", errNotCaptured, problem)
+	} else if err != nil {
+		return 0, err
+	}
+	if err = c.reader.CheckFenceable(); err != nil {
+		return 0, err
+	}
+	return c.reader.ReadSchemaCookie()
+}
+
 // fenceFile returns the delivered state at which the file is read-only. A resumed attempt may have been
 // aborted meanwhile, so it only confirms a fence that is there.
-func (f *follower) fenceFile(ctx context.Context, attempt string, isResumed bool) (base sourceapi.Base, pauseTime time.Time, _ error) {
+func (f *follower) fenceFile(
+	ctx context.Context, attempt string, isResumed bool, verifiedCookie *uint32,
+) (base sourceapi.Base, pauseTime time.Time, _ error) {
 	if err := f.updateBinding(func(next *binding) { next.FenceAttempt = attempt }); err != nil {
 		return base, pauseTime, err
 	}
@@ -166,7 +188,7 @@ func (f *follower) fenceFile(ctx context.Context, attempt string, isResumed bool
 			return base, pauseTime, fmt.Errorf("the spool was not delivered within %s", fenceTimeout)
 		}
 		err = f.callCapture(ctx, func(c *capture) (err error) {
-			pauseTime, err = c.fence(ctx, isResumed)
+			pauseTime, err = c.fence(ctx, isResumed, verifiedCookie)
 			base = c.state.Base
 			return err
 		})
@@ -178,15 +200,15 @@ func (f *follower) fenceFile(ctx context.Context, attempt string, isResumed bool
 	}
 }
 
-// catchUp returns walreader.ErrBusy during a resync.
+// catchUp returns walreader.ErrBusy during a resync, and while commits may be unread.
 func (c *capture) catchUp() error {
-	if err := c.readCommits(); err != nil || !c.isScanningForResync() {
+	if err := c.readCommits(); err != nil || !c.isScanningForResync() && c.reader.IsAtPresent() {
 		return err
 	}
 	return walreader.ErrBusy
 }
 
-func (c *capture) fence(ctx context.Context, isResumed bool) (pauseTime time.Time, err error) {
+func (c *capture) fence(ctx context.Context, isResumed bool, verifiedCookie *uint32) (pauseTime time.Time, err error) {
 	if err = errors.Join(c.catchUp(), c.reader.CheckFenceable()); err != nil {
 		return pauseTime, err
 	}
@@ -202,6 +224,12 @@ func (c *capture) fence(ctx context.Context, isResumed bool) (pauseTime time.Tim
 	}
 	if err = c.catchUp(); err != nil {
 		return pauseTime, err
+	}
+	// The owner would refuse too, but a connection that has seen the fence stays read-only.
+	if schemaCookie, err := c.reader.ReadSchemaCookie(); err != nil {
+		return pauseTime, err
+	} else if verifiedCookie != nil && schemaCookie != *verifiedCookie {
+		return pauseTime, errors.New("the schema changed after the checks; repeat the cutover")
 	}
 	deliveryCtx, cancel := context.WithTimeout(ctx, pausedDeliveryTimeout)
 	defer cancel()

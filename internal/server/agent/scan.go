@@ -23,6 +23,8 @@ const (
 	// After an audit, one that a closed descriptor requests waits for auditPauseFactor times its duration, and minAuditPause.
 	auditPauseFactor = 20
 	minAuditPause    = 10 * time.Second
+	// resyncRestartTimeout is how long missed commits may restart a resync before the reader retains the WAL.
+	resyncRestartTimeout = time.Second
 )
 
 var scanBuffers = sync.Pool{New: func() any { return new([scanChunkBytes]byte) }}
@@ -39,8 +41,11 @@ type scan struct {
 	result       chan<- auditResult
 	nextReadTime time.Time
 	// start is the state at which an audit began.
-	start     sourceapi.VerifiedState
+	start sourceapi.VerifiedState
+	// startTime includes the earlier attempts of a resync.
 	startTime time.Time
+	// retainsWAL is set for a resync that an application's last closes would otherwise keep restarting.
+	retainsWAL bool
 }
 
 type auditResult struct {
@@ -74,18 +79,18 @@ func (c *capture) startResync(cause string) {
 	if c.state.Cursor.PageCount != 0 {
 		c.state.Watermark = max(c.state.Watermark, c.agent.clock.Convert(c.reader.GetWatermark()))
 	}
+	next := &scan{nextPage: 1, startTime: time.Now()}
+	if c.isScanningForResync() {
+		next.startTime, next.retainsWAL = c.scan.startTime, time.Since(c.scan.startTime) > resyncRestartTimeout
+	}
 	c.endScan(errScanInterrupted)
-	c.scan, c.state.Cursor, c.isAuditRequested = &scan{nextPage: 1}, walreader.Cursor{}, false
+	c.scan, c.state.Cursor, c.isAuditRequested = next, walreader.Cursor{}, false
 	c.appendEntry(spool.Entry{Header: spool.Header{Kind: spool.StateOnly, Base: c.state.Base}})
 	c.updateStatus(func() { c.isResyncing = true })
 }
 
-// startAudit replaces a running audit. result needs a buffer.
+// startAudit replaces a running audit, but no resync. result needs a buffer.
 func (c *capture) startAudit(result chan<- auditResult) {
-	if c.isScanningForResync() || c.state.Cursor.PageCount == 0 {
-		result <- auditResult{err: errScanInterrupted}
-		return
-	}
 	c.endScan(errScanInterrupted)
 	c.beginAudit(result)
 }
@@ -112,8 +117,10 @@ func (c *capture) advanceScan() (delay time.Duration, _ error) {
 		c.beginAudit(nil)
 	}
 	switch isResync := c.isScanningForResync(); {
+	case c.scan.isComplete && !c.reader.IsAtPresent():
+		return 0, nil // A commit that is still unknown may have written pages under the scan.
 	case c.scan.isComplete && isResync:
-		return untilWoken, c.finishResync()
+		return 0, c.finishResync() // The next step releases a retained WAL.
 	case c.scan.isComplete:
 		return 0, c.finishAudit()
 	case isResync && (c.spool.IsFull() || c.countUndeliveredBytes() > maxScanBacklogBytes):

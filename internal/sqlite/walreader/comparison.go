@@ -21,7 +21,7 @@ type fileComparison struct {
 	comparedPageCount uint32
 }
 
-// SetPageCheck lets the reader prove that a closed descriptor has changed nothing, which otherwise starts a resync.
+// SetPageCheck lets the reader prove that a closed descriptor has changed nothing, and recognise a WAL that has come back.
 // Refresh calls isPageExpected, which reports whether image is that of page at the cursor, or page is yet to be scanned.
 func (r *Reader) SetPageCheck(isPageExpected func(page uint32, image []byte) bool) {
 	r.isPageExpected = isPageExpected
@@ -39,7 +39,8 @@ func (r *Reader) compareFile() (isEqual bool, err error) {
 	}
 	checkpointed := &Transaction{Cursor: r.cursor}
 	if state.BackfillCount > r.cursor.Frame {
-		// A second checkpointed commit may have replaced a changed page, which the txid of the first one would then lack.
+		// A later checkpointed commit may have replaced a changed page, which the txids of the earlier ones would then lack.
+		r.mergedThroughFrame = state.BackfillCount
 		if checkpointed, err = r.ReadTransaction(); err != nil || checkpointed.Cursor.Frame != state.BackfillCount {
 			return false, err
 		}

@@ -20,8 +20,10 @@ import (
 const (
 	writeVersionOffset    = 18
 	readVersionOffset     = 19
+	reservedBytesOffset   = 20
 	changeCounterOffset   = 24
 	pageCountOffset       = 28
+	schemaCookieOffset    = 40
 	versionValidForOffset = 92
 	pageTypeOffset        = 100
 
@@ -29,6 +31,9 @@ const (
 	walVersion      = 2
 	// fencedVersion as the write version makes every release of SQLite treat the database as read-only.
 	fencedVersion = 3
+
+	// checksumReservedBytes marks a file of SQLite's checksum VFS.
+	checksumReservedBytes = 8
 
 	interiorTableType = 5
 	leafTableType     = 13
@@ -78,7 +83,17 @@ func readHeader(database *os.File) (header databaseHeader, _ error) {
 		return header, newRefusal("it has the file format versions %d and %d, as in WAL2 or MVCC mode; "+
 			"run PRAGMA journal_mode=WAL with the program that wrote it", header[writeVersionOffset], header[readVersionOffset])
 	}
-	return header, nil
+	_, err = inspectFirstPage(header[:])
+	return header, err
+}
+
+// inspectFirstPage refuses a database whose frames are not the pages that a checkpoint writes.
+func inspectFirstPage(image []byte) (isFenced bool, _ error) {
+	if image[reservedBytesOffset] == checksumReservedBytes {
+		return false, newRefusal("it has %d reserved bytes per page, as with the checksum VFS, whose WAL lacks the checksums; "+
+			"dump it into a file without reserved bytes", checksumReservedBytes)
+	}
+	return image[writeVersionOffset] == fencedVersion, nil
 }
 
 func (h *databaseHeader) getPageSize() int { return chain.DecodePageSize(h[:]) }

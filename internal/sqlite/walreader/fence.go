@@ -1,6 +1,7 @@
 package walreader
 
 import (
+	"encoding/binary"
 	"errors"
 	"math/rand/v2"
 	"os"
@@ -27,7 +28,7 @@ type writePause struct {
 	index       *sharedIndex
 }
 
-// CheckFenceable fails if SetFenced lacks a permission. It also syncs the WAL, which shortens a later pause.
+// CheckFenceable fails if SetFenced lacks a permission, or would not stop a writer. It also syncs the WAL, which shortens a later pause.
 func (r *Reader) CheckFenceable() error {
 	for _, suffix := range []string{"", walSuffix, indexSuffix} {
 		if err := unix.Access(r.path+suffix, unix.W_OK); err != nil && !errors.Is(err, unix.ENOENT) {
@@ -35,10 +36,17 @@ func (r *Reader) CheckFenceable() error {
 				r.path+suffix, err)
 		}
 	}
-	if r.log == nil {
-		return nil
+	if err := r.refuseUnlockedWriter(); err != nil || r.log == nil {
+		return err
 	}
 	return r.log.file.Sync()
+}
+
+// ReadSchemaCookie returns the counter of schema changes, as of the cursor or a later commit.
+func (r *Reader) ReadSchemaCookie() (uint32, error) {
+	image := make([]byte, r.pageSize)
+	err := r.ReadPages(1, image)
+	return binary.BigEndian.Uint32(image[schemaCookieOffset:]), err
 }
 
 // PauseWrites stops the application's commits until ResumeWrites. It returns ErrBusy during a long transaction.
@@ -56,6 +64,8 @@ func (r *Reader) PauseWrites() (err error) {
 	}
 	if pause.isExclusive, err = tryLock(pause.database, unix.F_WRLCK, exclusiveRange); err == nil && !pause.isExclusive {
 		err = r.lockLiveIndex()
+	} else if err == nil {
+		err = r.refuseUnlockedWriter()
 	}
 	if err != nil {
 		return errors.Join(err, r.ResumeWrites())

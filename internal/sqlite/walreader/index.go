@@ -1,11 +1,13 @@
 package walreader
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"io/fs"
 	"os"
 	"runtime/debug"
+	"slices"
 	"sync/atomic"
 	"unsafe"
 
@@ -37,7 +39,7 @@ func (r *rawIndexState) decode() (wal.IndexState, bool) {
 //   - A reader slot from 1 up prevents a restart of the WAL. With an unused mark it allows every checkpoint.
 //   - Slot 0 prevents checkpoints. So it allows one restart, of frames that were checkpointed before.
 //
-// Only a cutover takes the liveness lock and a lock on the database file. Those disable the checkpoint
+// Only a cutover and a resync that cannot end otherwise take the liveness lock and a lock on the database file. Those disable the checkpoint
 // at the application's last close, after which the database file alone is expected to be complete.
 type sharedIndex struct {
 	file    *os.File
@@ -46,6 +48,11 @@ type sharedIndex struct {
 	readerSlot                      int
 	blocksCheckpoints, blocksWrites bool
 	hasConnectionLocks              bool
+	// epoch is the fileEvents.indexEpoch of the file, and liveOpenCount the walOpenCount when a process last used it.
+	epoch, liveOpenCount uint64
+	// hasHead is set once the reader's head comes from this index. headSessionCount was read before that head.
+	hasHead          bool
+	headSessionCount uint64
 }
 
 // openLiveIndex returns nil unless another process uses the wal-index at path. A stale one may describe any WAL.
@@ -105,25 +112,41 @@ func (x *sharedIndex) blockRestart() (bool, error) {
 	if x.readerSlot != 0 && state.ReadMarks[x.readerSlot] == wal.UnusedReadMark {
 		return true, nil
 	}
-	for _, acceptsUsedMark := range []bool{false, true} {
-		for slot := wal.ReaderSlotCount - 1; slot > 0; slot-- {
-			if slot == x.readerSlot || !acceptsUsedMark && state.ReadMarks[slot] != wal.UnusedReadMark {
-				continue
-			}
-			// A used mark stops checkpoints at its frame, so the slot moves to the latest one.
-			if acceptsUsedMark && x.readerSlot != 0 && state.ReadMarks[slot] <= state.ReadMarks[x.readerSlot] {
-				continue
-			}
-			if isLocked, err := tryLock(x.file, unix.F_RDLCK, getSlotRange(slot)); err != nil {
-				return false, err
-			} else if isLocked {
-				err = x.allowRestart()
-				x.readerSlot = slot
-				return true, err
-			}
+	isCheckpointing := false
+	if x.limitsCheckpoints(state) {
+		lockType, err := getForeignLock(x.file, checkpointRange)
+		if isCheckpointing = lockType == unix.F_WRLCK; err != nil {
+			return false, err
+		}
+	}
+	// A used mark stops checkpoints at its frame, so the latest one is best. But a checkpoint that waits for a slot
+	// resets only the marks before it, so the reader then passes through the last slot.
+	getRank := func(slot int) uint32 {
+		if mark := state.ReadMarks[slot]; !isCheckpointing || mark >= state.MaxFrame {
+			return mark
+		}
+		return 0
+	}
+	slots := [wal.ReaderSlotCount - 1]int{4, 3, 2, 1}
+	slices.SortStableFunc(slots[:], func(a, b int) int { return cmp.Compare(getRank(b), getRank(a)) })
+	for _, slot := range slots {
+		if slot == x.readerSlot {
+			break
+		}
+		if isLocked, err := tryLock(x.file, unix.F_RDLCK, getSlotRange(slot)); err != nil {
+			return false, err
+		} else if isLocked {
+			err = x.allowRestart()
+			x.readerSlot = slot
+			return true, err
 		}
 	}
 	return x.readerSlot != 0, nil
+}
+
+// limitsCheckpoints reports whether the mark of the held slot keeps a checkpoint from copying every frame.
+func (x *sharedIndex) limitsCheckpoints(state wal.IndexState) bool {
+	return x.readerSlot != 0 && state.ReadMarks[x.readerSlot] < state.MaxFrame
 }
 
 func (x *sharedIndex) allowRestart() error {

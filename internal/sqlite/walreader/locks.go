@@ -52,6 +52,18 @@ func getForeignLock(file *os.File, locked byteRange) (int16, error) {
 	return lock.Type, nil
 }
 
+// isOpenForWriting reports whether any process can write file, which is read-only, by any path.
+// The kernel grants a read lease only if none can, and only to the file's owner.
+func isOpenForWriting(file *os.File) (bool, error) {
+	_, err := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
+	if errors.Is(err, unix.EAGAIN) {
+		return true, nil
+	} else if err == nil {
+		_, err = unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_UNLCK)
+	}
+	return false, os.NewSyscallError("F_SETLEASE", err)
+}
+
 // retryUntil calls attempt until it succeeds or fails, for at most timeout. A blocking lock would
 // wait for as long as its holder is paused, and the runtime's timers round up to a millisecond.
 func retryUntil(timeout time.Duration, attempt func() (bool, error)) (bool, error) {

@@ -1,6 +1,7 @@
 package walreader
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"os"
@@ -92,35 +93,87 @@ func (l *logFile) recoverHead() (head wal.IndexHeader, _ error) {
 		return head, err
 	}
 	head = wal.IndexHeader{IsBigEndian: header.IsBigEndian, PageSize: header.PageSize, Salt: header.Salt}
+	if header.PageSize != l.pageSize {
+		return head, nil
+	}
+	err = l.visitValidFrames(header, head, func(number uint32, frame wal.Frame) bool {
+		if frame.GetPageCount() != 0 {
+			head.MaxFrame, head.PageCount, head.Checksum = number, frame.GetPageCount(), frame.GetChecksum()
+		}
+		return true
+	})
+	return head, err
+}
+
+// endsAt reports whether the file has the frames of head, and no valid one after them. With ignoresUncommitted
+// those may belong to a transaction without a commit.
+func (l *logFile) endsAt(head wal.IndexHeader, ignoresUncommitted bool) (bool, error) {
+	header, isValid, err := l.readHeader()
+	if err != nil || !isValid || head.MaxFrame > 0 && header.Salt != head.Salt {
+		return head.MaxFrame == 0, err
+	}
+	isLast := true
+	err = l.visitValidFrames(header, head, func(_ uint32, frame wal.Frame) bool {
+		isLast = ignoresUncommitted && frame.GetPageCount() == 0
+		return isLast
+	})
+	return isLast, err
+}
+
+// visitValidFrames passes visit the frames after head that a recovery accepts, until it returns false.
+func (l *logFile) visitValidFrames(header wal.Header, head wal.IndexHeader, visit func(number uint32, frame wal.Frame) bool) error {
 	info, err := l.file.Stat()
-	if err != nil || header.PageSize != l.pageSize {
-		return head, err
+	if err != nil {
+		return err
+	}
+	checksum := head.Checksum
+	if head.MaxFrame == 0 {
+		checksum = header.Checksum
 	}
 	whole := wal.IndexHeader{Salt: header.Salt, MaxFrame: uint32(max(info.Size()-wal.HeaderSize, 0) / int64(l.getFrameSize()))}
 	l.window = nil
 	defer func() { l.window = nil }() // It may hold uncommitted frames.
-	for number, checksum := uint32(1), header.Checksum; number <= whole.MaxFrame; number++ {
+	for number := head.MaxFrame + 1; number <= whole.MaxFrame; number++ {
 		frame, err := l.readNextFrame(number, whole)
-		if err != nil || !frame.IsValid(header, checksum) {
-			return head, err
+		if err != nil || !frame.IsValid(header, checksum) || !visit(number, frame) {
+			return err
 		}
-		if checksum = frame.GetChecksum(); frame.GetPageCount() != 0 {
-			head.MaxFrame, head.PageCount, head.Checksum = number, frame.GetPageCount(), checksum
-		}
+		checksum = frame.GetChecksum()
 	}
-	return head, nil
+	return nil
 }
 
-// countCommits counts the transactions of head.
-func (l *logFile) countCommits(head wal.IndexHeader) (count uint32, _ error) {
-	for number := uint32(1); number <= head.MaxFrame; number++ {
+// isRepetition reports whether the commit frame before number is repeated at number. Without powersafe overwrite,
+// SQLite pads each synced commit to a sector boundary in that way.
+func (l *logFile) isRepetition(number uint32, head wal.IndexHeader) (bool, error) {
+	if number < 2 || number > head.MaxFrame {
+		return false, nil
+	}
+	frame, err := l.readNextFrame(number, head)
+	if err != nil || frame.GetPageCount() == 0 {
+		return false, err
+	}
+	previous, err := l.readFrame(number-1, head.Salt)
+	return err == nil && previous.GetPage() == frame.GetPage() && previous.GetPageCount() == frame.GetPageCount() &&
+		bytes.Equal(previous.GetImage(), frame.GetImage()), err
+}
+
+// countCommits counts the commit frames of head from first, apart from those that repeat the previous one.
+func (l *logFile) countCommits(first uint32, head wal.IndexHeader) (distinctCount, repeatedCount uint32, _ error) {
+	for number := first; number <= head.MaxFrame; number++ {
 		frame, err := l.readNextFrame(number, head)
 		if err != nil {
-			return 0, err
+			return 0, 0, err
+		} else if frame.GetPageCount() == 0 {
+			continue
 		}
-		if frame.GetPageCount() != 0 {
-			count++
+		if isRepeated, err := l.isRepetition(number, head); err != nil {
+			return 0, 0, err
+		} else if isRepeated {
+			repeatedCount++
+		} else {
+			distinctCount++
 		}
 	}
-	return count, nil
+	return distinctCount, repeatedCount, nil
 }

@@ -232,9 +232,6 @@ func TestClosedDescriptorIsJudgedByTheContent(t *testing.T) {
 		"a page without a frame":        {itemPage, 1, []string{"PRAGMA wal_checkpoint"}},
 		"a page of a read frame":        {counterPage, 1, []string{"PRAGMA wal_checkpoint"}},
 		"a page of an unread frame":     {counterPage, 2, []string{increment, "PRAGMA wal_checkpoint"}},
-		"a page that the second unread commit replaces": {
-			itemPage, 0, []string{increment, "UPDATE items SET value = randomblob(50000)", "PRAGMA wal_checkpoint"},
-		},
 	} {
 		// The child process of a parallel test would delay the close of file.
 		t.Run(name, func(t *testing.T) {
@@ -263,6 +260,20 @@ func TestClosedDescriptorIsJudgedByTheContent(t *testing.T) {
 			require.Contains(t, cause, "overwritten")
 		})
 	}
+}
+
+// The second commit replaces the changed page, so no content shows that the first one's state never existed.
+func TestCommitsThatACheckpointPassedBesideAClosedDescriptorAreMerged(t *testing.T) {
+	const itemPage = 7
+	r, writer, _ := prepareOverwrite(t, 0)
+	file, err := os.OpenFile(r.path, os.O_RDWR, 0)
+	require.NoError(t, err)
+	_, err = file.WriteAt([]byte("changed"), (itemPage-1)*4096+100)
+	require.NoError(t, err)
+	merged := commit(writer, increment, "UPDATE items SET value = randomblob(50000)", "PRAGMA wal_checkpoint")
+	require.NoError(t, file.Close())
+	r.requireCommits(merged, commit(writer, increment), commit(writer, increment))
+	require.Equal(t, 1, r.mergedCount)
 }
 
 func TestCloseOfAnOldDescriptorRequestsAnAudit(t *testing.T) {

@@ -74,14 +74,21 @@ type Reader struct {
 	// comparison is nil unless they wait for resolveForeignClose.
 	comparison     *fileComparison
 	isPageExpected func(page uint32, image []byte) bool
+	// mergedThroughFrame, if it follows the cursor, ends commits of which only the last is known to give a state of the file.
+	mergedThroughFrame uint32
 	// hasAttached is set once the cursor that Open got has been checked.
 	hasAttached bool
 	// discontinuity is the cause of missed commits that Refresh has not yet reported.
 	discontinuity string
-	busySince     time.Time
-	transaction   Transaction
-	pause         *writePause
-	retainsWAL    bool
+	// busyUseCount is the walUseCount at busySince.
+	busySince    time.Time
+	busyUseCount uint64
+	// minUnreadCount is a lower bound of the number of commits between cursor and head.
+	minUnreadCount uint32
+	padding        paddingStatus
+	transaction    Transaction
+	pause          *writePause
+	retainsWAL     bool
 }
 
 // Open continues after cursor, all of whose later commits were made after watermark. It calls wake, which must not
@@ -132,6 +139,7 @@ func (r *Reader) openDatabase() (err error) {
 
 // Close releases every lock.
 func (r *Reader) Close() error {
+	r.timeline.update(func() { r.timeline.isSuspended = false }) // GetWatermark would use r.database.
 	err := errors.Join(r.ResumeWrites(), r.closeLog())
 	r.watcher.unsubscribe(r.events)
 	if r.database != nil {

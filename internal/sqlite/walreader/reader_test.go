@@ -26,7 +26,8 @@ type replica struct {
 	path    string
 	watcher *Watcher
 	*Reader
-	image []byte
+	image       []byte
+	mergedCount int
 }
 
 func newReplica(t *testing.T, program stocksqlite.Program, pageSize int) (*replica, *stocksqlite.Connection) {
@@ -94,7 +95,9 @@ func (r *replica) read() (hashes []string, cause string) {
 			for _, page := range transaction.Pages {
 				require.NoError(r.t, r.ReadNewPage(transaction, page, r.image[int(page-1)*r.PageSize():][:r.PageSize()]))
 			}
-			r.Advance(transaction)
+			if r.Advance(transaction); transaction.IsMerged {
+				r.mergedCount++
+			}
 			hashes = append(hashes, stocksqlite.HashImage(r.image))
 		}
 	}
@@ -145,7 +148,7 @@ func TestEveryPageSizeAndReadDelayGivesEachCommit(t *testing.T) {
 	})
 }
 
-func TestFramesBeyondTheIndexCountOnlyAfterRecovery(t *testing.T) {
+func TestFramesBeyondTheIndexCountOnlyOnceARecoveryIsDue(t *testing.T) {
 	r, writer := newReplica(t, stocksqlite.Python, 4096)
 	r.requireCommits(commit(writer, increment))
 	// A writer that dies before it updates the wal-index leaves a valid commit frame.
@@ -164,10 +167,12 @@ func TestFramesBeyondTheIndexCountOnlyAfterRecovery(t *testing.T) {
 
 	appendUnindexedCommit()
 	writer.Kill()
-	r.requireCommits()
+	hashes, cause := r.read()
 	writer = stocksqlite.Open(t, stocksqlite.Python, r.path)
 	require.Equal(t, []string{"1"}, writer.Run("PRAGMA user_version"))
-	r.requireCommits(writer.HashDatabase())
+	require.Empty(t, cause)
+	require.Equal(t, []string{writer.HashDatabase()}, hashes)
+	r.requireCommits()
 }
 
 func TestReopenedReaderProvesContinuityOrResyncs(t *testing.T) {

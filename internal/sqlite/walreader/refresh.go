@@ -5,7 +5,6 @@ import (
 	"io/fs"
 	"maps"
 	"os"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -39,29 +38,19 @@ func (r *Reader) Refresh() (discontinuity string, err error) {
 	case !errors.Is(err, ErrBusy):
 		return "", err
 	case r.busySince.IsZero():
-		r.busySince = time.Now()
+		r.busySince, r.busyUseCount = time.Now(), r.events.walUseCount.Load()
 	}
 	if time.Since(r.busySince) < busyTimeout {
 		return "", ErrBusy
 	}
-	if lockType, err := r.getConnectionLock(); err != nil {
-		return "", err
-	} else if lockType == unix.F_WRLCK {
-		return "", errExclusiveLock
+	// If the WAL was opened or closed meanwhile, the present lock may be a transient one.
+	if r.busySince = (time.Time{}); r.events.walUseCount.Load() == r.busyUseCount {
+		if err := r.refuseHiddenConnection(); err != nil {
+			return "", err
+		}
 	}
 	// A writer died inside the header, or the next recovery needs the reader slots.
-	if err := r.closeIndex(); err != nil {
-		return "", err
-	}
-	return "", ErrBusy
-}
-
-// getConnectionLock returns F_RDLCK while a connection is open, and F_WRLCK while one is closing or exclusive.
-func (r *Reader) getConnectionLock() (int16, error) {
-	if r.pause != nil && r.pause.isExclusive {
-		return unix.F_UNLCK, nil
-	}
-	return getForeignLock(r.database, sharedRange)
+	return "", errors.Join(ErrBusy, r.abandonIndex())
 }
 
 func (r *Reader) refreshHead() error {
@@ -85,9 +74,19 @@ func (r *Reader) refreshHead() error {
 		if err != nil {
 			return err
 		}
+		status := indexUnused
+		if r.index != nil {
+			if status, err = r.checkIndex(events, isObsolete); err == nil && status == indexOutdated {
+				err = r.abandonIndex()
+			}
+			if err != nil {
+				return err
+			}
+		}
 		switch {
 		case r.index != nil:
-			err = r.refreshLive(start, events, isObsolete)
+			// An application whose WAL was deleted by mistake goes on using it.
+			err = r.refreshLive(start, events, isObsolete && (status != indexLive || events.isReplaced))
 		case events.isReplaced:
 			return ErrReplaced
 		case isObsolete:
@@ -99,13 +98,7 @@ func (r *Reader) refreshHead() error {
 			return err
 		}
 		if r.log == nil || !r.log.isFinal {
-			r.timeline.update(func() {
-				r.timeline.isSettled = true
-				if r.index == nil {
-					r.timeline.pollLocked(start, r.events)
-				}
-			})
-			return nil
+			return r.settle(start)
 		} else if !r.IsCaughtUp() {
 			r.events.wake()
 			return nil
@@ -115,6 +108,25 @@ func (r *Reader) refreshHead() error {
 		}
 	}
 }
+
+// settle states that the reader has found every commit that was made before start.
+func (r *Reader) settle(start time.Time) error {
+	if r.index == nil {
+		// The events must follow the test, because a hidden connection writes the database file at its close.
+		if err := errors.Join(r.checkNoConnection(), r.watcher.ReadEvents()); err != nil {
+			return err
+		}
+	}
+	r.timeline.update(func() {
+		r.timeline.isSettled = true
+		r.timeline.advanceLocked(start, r.events)
+	})
+	return nil
+}
+
+// IsAtPresent reports whether the cursor has every commit that was made before the last Refresh, which has succeeded.
+// That ends at an unlinked WAL with unread commits, although later connections may have written the database file.
+func (r *Reader) IsAtPresent() bool { return r.IsCaughtUp() && (r.log == nil || !r.log.isFinal) }
 
 // detach ends an unlinked WAL. The last close has checkpointed it, unless something else has removed it.
 func (r *Reader) detach() error {
@@ -147,7 +159,7 @@ func (r *Reader) attach(events fileEvents) (err error) {
 			return err
 		}
 	}
-	isModified, isCurrent, state := false, false, r.readIndexState()
+	isModified, isCurrent, state, earlierEvents := false, false, r.readIndexState(), events
 	if err = r.watcher.update(func() {
 		// Without a wal-index, a connection that has opened since may have written frames that it never commits.
 		if isCurrent = r.events.walEpoch == events.walEpoch && (r.index != nil || !r.events.isPending.Load()); isCurrent {
@@ -165,6 +177,10 @@ func (r *Reader) attach(events fileEvents) (err error) {
 	}
 	if err = r.moveHead(head, func() (bool, error) { return !isModified, nil }); err != nil {
 		return errors.Join(err, r.closeIndex(), r.watcher.update(func() { r.events.isModified = r.events.isModified || isModified }))
+	}
+	if r.index != nil {
+		r.index.epoch, r.index.liveOpenCount = events.indexEpoch, earlierEvents.walOpenCount
+		r.index.hasHead, r.index.headSessionCount = true, earlierEvents.sessionCount
 	}
 	r.explained, r.hasAttached = &writeBaseline{events: events, state: state}, true
 	return nil
@@ -190,21 +206,22 @@ func (r *Reader) readFirstHead() (wal.IndexHeader, error) {
 			return wal.IndexHeader{}, ErrBusy
 		}
 		// A connection takes its lock before it opens the WAL, so either this test or the watch detects it.
-		if lockType, lockErr := r.getConnectionLock(); errors.Join(err, lockErr) != nil {
-			return wal.IndexHeader{}, errors.Join(err, lockErr)
-		} else if lockType != unix.F_UNLCK {
-			return wal.IndexHeader{}, ErrBusy
+		if err == nil {
+			err = r.checkNoConnection()
+		}
+		if err != nil {
+			return wal.IndexHeader{}, err
 		}
 		return r.log.recoverHead()
 	}
 	r.index, r.explained = index, nil
-	r.timeline.update(func() { r.timeline.index, r.timeline.isValid = index, false })
+	r.timeline.update(func() { r.timeline.index, r.timeline.isValid, r.timeline.wasLive = index, false, false })
 	_, err = index.setCheckpointsBlocked(true)
 	err = errors.Join(err, r.updateConnectionLocks())
-	head, headErr := r.lockHead(time.Time{})
 	if watchErr := r.watcher.watchIndex(r.events, true); !errors.Is(watchErr, fs.ErrNotExist) {
 		err = errors.Join(err, watchErr)
 	}
+	head, headErr := r.lockHead(time.Time{})
 	if err = errors.Join(err, headErr, r.watcher.watchWALWrites(r.events, false)); err != nil {
 		return head, errors.Join(err, r.closeIndex())
 	}
@@ -245,17 +262,11 @@ func (r *Reader) lockHead(start time.Time) (wal.IndexHeader, error) {
 	return state.IndexHeader, err
 }
 
-func (r *Reader) refreshLive(start time.Time, events fileEvents, isObsolete bool) error {
-	if isObsolete {
-		// An application whose WAL was deleted by mistake goes on using it.
-		isLive, err := r.index.isLive()
-		if err != nil {
-			return err
-		} else if r.log.isFinal && r.IsCaughtUp() {
-			return nil
-		}
-		r.log.isFinal = !isLive || events.isReplaced
+func (r *Reader) refreshLive(start time.Time, events fileEvents, isFinal bool) error {
+	if r.log.isFinal && r.IsCaughtUp() {
+		return nil
 	}
+	r.log.isFinal = isFinal
 	state, err := r.observeIndex(start)
 	switch {
 	case err != nil && r.log.isFinal:
@@ -263,39 +274,19 @@ func (r *Reader) refreshLive(start time.Time, events fileEvents, isObsolete bool
 		return nil
 	case err != nil:
 		return err
-	case r.index.readerSlot == 0 && state.IndexHeader == r.head && state.BackfillCount == state.MaxFrame && r.discontinuity == "":
+	case r.index.readerSlot == 0 && state.IndexHeader == r.head && state.BackfillCount == state.MaxFrame && r.discontinuity == "" &&
+		(state.MaxFrame > 0 || events.modificationCount == r.modificationCount):
+		r.index.headSessionCount = events.sessionCount
 		return nil
 	}
 	head, err := r.lockHead(start)
 	if err == nil {
 		err = r.moveHead(head, func() (bool, error) { return r.isFirstRestart(head) })
 	}
-	r.log.isFinal = r.log.isFinal && err == nil
+	if r.log.isFinal = r.log.isFinal && err == nil; err == nil {
+		r.index.headSessionCount = events.sessionCount
+	}
 	return err
-}
-
-// isFirstRestart reports whether head starts right after r.head, which was checkpointed.
-func (r *Reader) isFirstRestart(head wal.IndexHeader) (bool, error) {
-	isModified := false
-	if err := r.watcher.update(func() { isModified = r.events.modificationCount != r.modificationCount }); err != nil || !isModified {
-		return true, err
-	}
-	// Only a connection that is the last to close, or exclusive, checkpoints in spite of the locks.
-	if lockType, err := r.getConnectionLock(); err != nil {
-		return false, err
-	} else if lockType == unix.F_WRLCK {
-		return false, ErrBusy
-	}
-	info, err := r.log.file.Stat()
-	if err != nil {
-		return false, err
-	}
-	// A WAL that outlives the last close may have had whole sessions, each of which resets the counter.
-	if isUnlinked := info.Sys().(*syscall.Stat_t).Nlink == 0; !isUnlinked && head.Salt>>32 != r.head.Salt>>32+1 {
-		return false, nil
-	}
-	commitCount, err := r.log.countCommits(head)
-	return r.head.ChangeCount+commitCount == head.ChangeCount, err
 }
 
 // moveHead makes head the end of the readable commits. If it belongs to another WAL than the cursor,
@@ -319,8 +310,14 @@ func (r *Reader) moveHead(head wal.IndexHeader, isAdjacent func() (bool, error))
 			return err
 		}
 	}
-	if r.head = head; r.IsCaughtUp() {
+	if r.index != nil && r.index.hasHead && head.ChangeCount >= r.head.ChangeCount {
+		r.minUnreadCount += head.ChangeCount - r.head.ChangeCount
+	}
+	if r.head, r.padding = head, paddingUnknown; r.IsCaughtUp() {
+		r.minUnreadCount = 0
 		r.timeline.dropThrough(head)
+	} else {
+		r.cursor.IsCheckpointed = false // A checkpoint may pass the cursor.
 	}
 	if r.index == nil {
 		return nil
@@ -336,54 +333,6 @@ func (r *Reader) moveHead(head wal.IndexHeader, isAdjacent func() (bool, error))
 	return err
 }
 
-func (r *Reader) findDiscontinuity(head wal.IndexHeader, isAdjacent func() (bool, error)) (cause string, _ error) {
-	cursor := r.cursor
-	switch {
-	case cursor.PageCount == 0:
-		return "the file has not been scanned", nil
-	case cursor.Inode != r.inode:
-		return "the file was replaced", nil
-	case r.log != nil && head.Salt == cursor.Salt && (cursor.Frame > 0 || r.head.MaxFrame > 0):
-		if isIntact, err := r.hasCursorFrame(head); err != nil {
-			return "", err
-		} else if !isIntact {
-			return "the WAL has lost commits, as after a power failure", nil
-		}
-		if !r.hasAttached {
-			if isUnchanged, err := isAdjacent(); err != nil || !isUnchanged {
-				return "the database file was written while the agent was not following it", err
-			}
-		}
-		if r.lastFrames == nil {
-			return "", r.loadFrames(head, cursor.Frame)
-		}
-		return "", nil
-	case !cursor.IsCheckpointed:
-		return "the WAL was restarted or removed while it was not locked", nil
-	}
-	if isContinuous, err := isAdjacent(); err != nil {
-		return "", err
-	} else if !isContinuous {
-		return "the database file was written while its WAL was not locked", nil
-	}
-	r.cursor.Salt, r.cursor.Frame, r.cursor.Checksum, r.cursor.IsCheckpointed = head.Salt, 0, wal.Checksum{}, head.MaxFrame == 0
-	return "", r.loadFrames(head, 0)
-}
-
-func (r *Reader) hasCursorFrame(head wal.IndexHeader) (bool, error) {
-	switch {
-	case r.cursor.Frame == 0:
-		return true, nil
-	case head.MaxFrame <= r.cursor.Frame:
-		return head.MaxFrame == r.cursor.Frame && head.Checksum == r.cursor.Checksum, nil
-	}
-	frame, err := r.log.readNextFrame(r.cursor.Frame, head)
-	if errors.Is(err, ErrBusy) {
-		return false, r.checkTruncation(head)
-	}
-	return err == nil && frame.GetChecksum() == r.cursor.Checksum, err
-}
-
 // checkTruncation explains unreadable frames of head. It returns ErrBusy unless a last close has emptied the WAL,
 // as it does with SQLITE_FCNTL_PERSIST_WAL and a journal_size_limit. The wal-index then describes nothing.
 func (r *Reader) checkTruncation(head wal.IndexHeader) error {
@@ -395,7 +344,7 @@ func (r *Reader) checkTruncation(head wal.IndexHeader) error {
 	} else if isLive {
 		return ErrBusy
 	}
-	return errors.Join(ErrBusy, r.closeIndex())
+	return errors.Join(ErrBusy, r.abandonIndex())
 }
 
 // Rescan makes the next Refresh report a discontinuity with cause.
@@ -418,8 +367,11 @@ func (r *Reader) holdWatermark() {
 // skipToHead gives up the commits through head.
 func (r *Reader) skipToHead(head wal.IndexHeader) error {
 	r.holdWatermark()
-	// The scan that follows sees what a closed descriptor has written.
-	if err := r.watcher.update(func() { r.events.descriptors.hasForeignClose, r.events.descriptors.needsAudit = false, false }); err != nil {
+	// The scan that follows sees what has been written so far, also through a closed descriptor.
+	if err := r.watcher.update(func() {
+		r.events.descriptors.hasForeignClose, r.events.descriptors.needsAudit = false, false
+		r.modificationCount = r.events.modificationCount
+	}); err != nil {
 		return err
 	}
 	if lockType, err := r.getConnectionLock(); err != nil {
@@ -457,7 +409,9 @@ func (r *Reader) skipToHead(head wal.IndexHeader) error {
 		if err != nil {
 			return err
 		}
-		cursor.IsFenced = frame.GetImage()[writeVersionOffset] == fencedVersion
+		if cursor.IsFenced, err = inspectFirstPage(frame.GetImage()); err != nil {
+			return err
+		}
 	}
 	r.cursor = cursor
 	return nil
@@ -466,7 +420,7 @@ func (r *Reader) skipToHead(head wal.IndexHeader) error {
 // loadFrames indexes the frames of head through last.
 func (r *Reader) loadFrames(head wal.IndexHeader, last uint32) error {
 	lastFrames := map[uint32]uint32{}
-	r.lastFrames, r.hasInvalidFrame = nil, false
+	r.lastFrames, r.hasInvalidFrame, r.mergedThroughFrame = nil, false, 0
 	var checksum wal.Checksum
 	for number := uint32(1); number <= last; number++ {
 		frame, err := r.readCheckedFrame(number, head, &checksum)

@@ -1,6 +1,7 @@
 package walreader
 
 import (
+	"errors"
 	"time"
 )
 
@@ -40,9 +41,13 @@ func (r *Reader) AllowRestart() error {
 		return err
 	}
 	state, isValid := r.index.readState()
-	if !r.index.blocksCheckpoints || !isValid || state.IndexHeader != r.head || state.BackfillCount != r.cursor.Frame {
-		_, err = r.index.setCheckpointsBlocked(false)
-		return err
+	isCheckpointed := r.index.blocksCheckpoints && isValid && state.IndexHeader == r.head && state.BackfillCount == r.cursor.Frame
+	if isCheckpointed {
+		isCheckpointed, err = r.isIndexCurrent()
+	}
+	if !isCheckpointed {
+		_, unlockErr := r.index.setCheckpointsBlocked(false)
+		return errors.Join(err, unlockErr)
 	}
 	if err = r.index.allowRestart(); err != nil {
 		return err

@@ -44,6 +44,9 @@ type timeline struct {
 	raw     rawIndexState
 	state   wal.IndexState
 	isValid bool
+	// wasLive is set if a process used index when the walUseCount was checkedUseCount.
+	wasLive         bool
+	checkedUseCount uint64
 	// header is the last valid one.
 	header wal.IndexHeader
 	// changeTime is when header was first read.
@@ -89,10 +92,29 @@ func (t *timeline) pollLocked(start time.Time, source *subscription) (activity A
 			return activity
 		}
 	}
+	if t.isIndexLiveLocked(source) {
+		t.advanceLocked(start, source)
+	}
+	return activity
+}
+
+// isIndexLiveLocked reports whether index has every commit. The last process that uses it closes the WAL when it ends.
+func (t *timeline) isIndexLiveLocked(source *subscription) bool {
+	if t.index == nil {
+		return false
+	}
+	if useCount := source.walUseCount.Load(); useCount != t.checkedUseCount || !t.wasLive {
+		t.wasLive, _ = t.index.isLive() // The next Refresh reports the error.
+		t.checkedUseCount = useCount
+	}
+	return t.wasLive
+}
+
+// advanceLocked states that observations cover every commit before start, unless an event may have hidden one.
+func (t *timeline) advanceLocked(start time.Time, source *subscription) {
 	if t.isSettled && !source.isPending.Load() && start.After(t.pollTime) {
 		t.pollTime = start
 	}
-	return activity
 }
 
 func (t *timeline) observeLocked(header wal.IndexHeader) {
@@ -115,17 +137,22 @@ func (t *timeline) observeLocked(header wal.IndexHeader) {
 	t.header, t.changeTime, t.observations = header, added.notAfter, append(t.observations, added)
 }
 
-// findInterval returns the interval of the commit that ends at frame, and drops the earlier observations.
-func (t *timeline) findInterval(salt uint64, frame uint32) (notBefore, notAfter time.Time, isFound bool) {
+// findInterval returns the interval of the commits that end at firstFrame through lastFrame, and drops the earlier observations.
+func (t *timeline) findInterval(salt uint64, firstFrame, lastFrame uint32) (notBefore, notAfter time.Time, isFound bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for index, candidate := range t.observations {
-		if candidate.header.Salt == salt && candidate.header.MaxFrame >= frame {
-			t.observations = t.observations[index:]
-			return candidate.notBefore, candidate.notAfter, true
-		}
+	findObservation := func(frame uint32) int {
+		return slices.IndexFunc(t.observations, func(candidate observation) bool {
+			return candidate.header.Salt == salt && candidate.header.MaxFrame >= frame
+		})
 	}
-	return notBefore, notAfter, false
+	lastIndex := findObservation(lastFrame)
+	if lastIndex < 0 {
+		return notBefore, notAfter, false
+	}
+	notAfter = t.observations[lastIndex].notAfter
+	t.observations = t.observations[findObservation(firstFrame):]
+	return t.observations[0].notBefore, notAfter, true
 }
 
 // dropThrough removes the observations up to that of head, whose commits are all read.
@@ -165,7 +192,29 @@ func (r *Reader) Poll(start time.Time) Activity {
 func (r *Reader) GetWatermark() time.Time {
 	readTime := r.watcher.getReadTime()
 	r.verifyPath(0)
+	r.pollClosedDatabase()
 	return r.limitToExplainedWrites(r.pollWatermark(readTime))
+}
+
+// pollClosedDatabase advances the time of a suspended reader without a live wal-index. No event announces
+// a connection whose WAL is in another directory.
+func (r *Reader) pollClosedDatabase() {
+	start, isClosed, timeline := time.Now(), false, &r.timeline
+	timeline.update(func() {
+		if timeline.isSuspended && !timeline.isIndexLiveLocked(r.events) {
+			lockType, err := getForeignLock(r.database, sharedRange)
+			if isClosed = err == nil && lockType == unix.F_UNLCK; !isClosed {
+				r.events.wake()
+			}
+		}
+	})
+	if isClosed && r.watcher.ReadEvents() == nil {
+		timeline.update(func() {
+			if timeline.isSuspended {
+				timeline.advanceLocked(start, r.events)
+			}
+		})
+	}
 }
 
 func (r *Reader) pollWatermark(readTime time.Time) time.Time {
@@ -195,7 +244,10 @@ func (r *Reader) SuspendPolling() (isSuspended bool, err error) {
 		// A writer holds this lock from before it writes a frame until it has committed it.
 		var lockType int16
 		lockType, err = getForeignLock(r.index.file, writeRange)
-		isIdle = err == nil && lockType == unix.F_UNLCK
+		// No event announces a checkpoint that waits for the reader's slot.
+		if isIdle = err == nil && lockType == unix.F_UNLCK && !r.index.limitsCheckpoints(r.readIndexState()); isIdle {
+			isIdle, err = r.isIndexCurrent()
+		}
 	}
 	r.timeline.update(func() {
 		if r.timeline.pollLocked(time.Time{}, r.events) != Idle {
@@ -216,11 +268,13 @@ func (r *Reader) resumePollingLocked() {
 	if !r.timeline.isSuspended {
 		return
 	}
-	quietTime := r.watcher.getReadTime()
-	if r.events.isPending.Load() {
+	quietTime, isPending := r.watcher.getReadTime(), r.events.isPending.Load()
+	if isPending {
 		quietTime = r.events.quietTime
 	}
-	if r.timeline.isSuspended = false; quietTime.After(r.timeline.pollTime) {
+	// A connection with a hidden WAL raises no event until it writes the database file.
+	isVisible := isPending && !r.events.isPendingWrite || r.timeline.isIndexLiveLocked(r.events)
+	if r.timeline.isSuspended = false; isVisible && quietTime.After(r.timeline.pollTime) {
 		r.timeline.pollTime = quietTime
 	}
 	if r.index != nil {

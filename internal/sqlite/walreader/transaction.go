@@ -15,7 +15,9 @@ type Transaction struct {
 	NotBefore, NotAfter time.Time
 	// Cursor is the state after the commit.
 	Cursor Cursor
-	frames map[uint32]uint32
+	// IsMerged is set if it stands for several commits, between which the states of the file are unknown.
+	IsMerged bool
+	frames   map[uint32]uint32
 }
 
 // ReadTransaction returns the commit after the cursor. The reader must not be caught up.
@@ -29,17 +31,14 @@ func (r *Reader) ReadTransaction() (*Transaction, error) {
 	clear(next.frames)
 	next.Cursor = r.cursor
 	cursor := &next.Cursor
-	cursor.Stamp = r.stamp
-	for cursor.PageCount, cursor.IsCheckpointed = 0, false; cursor.PageCount == 0; {
-		if cursor.Frame++; cursor.Frame > r.head.MaxFrame {
-			return nil, ErrBusy
-		}
-		frame, err := r.readCheckedFrame(cursor.Frame, r.head, &cursor.Checksum)
-		if err != nil {
+	cursor.Stamp, next.IsMerged = r.stamp, false
+	if err := r.readCommitFrames(next); err != nil {
+		return nil, err
+	}
+	firstCommitFrame := cursor.Frame
+	for ; cursor.Frame < r.mergedThroughFrame; next.IsMerged = true {
+		if err := r.readCommitFrames(next); err != nil {
 			return nil, err
-		}
-		if next.frames[frame.GetPage()], cursor.PageCount = cursor.Frame, frame.GetPageCount(); frame.GetPage() == 1 {
-			cursor.IsFenced = frame.GetImage()[writeVersionOffset] == fencedVersion
 		}
 	}
 	next.Pages = slices.DeleteFunc(slices.AppendSeq(next.Pages[:0], maps.Keys(next.frames)), func(page uint32) bool {
@@ -50,10 +49,66 @@ func (r *Reader) ReadTransaction() (*Transaction, error) {
 		next.Pages = append(next.Pages, page+1)
 	}
 	var isFound bool
-	if next.NotBefore, next.NotAfter, isFound = r.timeline.findInterval(cursor.Salt, cursor.Frame); !isFound {
+	if next.NotBefore, next.NotAfter, isFound = r.timeline.findInterval(cursor.Salt, firstCommitFrame, cursor.Frame); !isFound {
 		return nil, ErrBusy // A recovery has removed the commit.
 	}
 	return next, nil
+}
+
+// readCommitFrames adds the frames of one more commit to next.
+func (r *Reader) readCommitFrames(next *Transaction) error {
+	cursor := &next.Cursor
+	for cursor.PageCount, cursor.IsCheckpointed = 0, false; cursor.PageCount == 0; {
+		if cursor.Frame++; cursor.Frame > r.head.MaxFrame {
+			return ErrBusy
+		}
+		frame, err := r.readCheckedFrame(cursor.Frame, r.head, &cursor.Checksum)
+		if err != nil {
+			return err
+		}
+		if next.frames[frame.GetPage()], cursor.PageCount = cursor.Frame, frame.GetPageCount(); frame.GetPage() == 1 {
+			if cursor.IsFenced, err = inspectFirstPage(frame.GetImage()); err != nil {
+				return err
+			}
+		}
+	}
+	return r.skipPadding(cursor)
+}
+
+// paddingStatus says what the repeated commit frames between the cursor and the head are.
+type paddingStatus int
+
+const (
+	paddingUnknown paddingStatus = iota
+	paddingPresent
+	// paddingAbsent means that the commit counter has counted each, as a commit that changed nothing.
+	paddingAbsent
+)
+
+// skipPadding moves cursor, which is at a commit frame, past the frames that pad it.
+func (r *Reader) skipPadding(cursor *Cursor) error {
+	for r.padding != paddingAbsent {
+		if isRepeated, err := r.log.isRepetition(cursor.Frame+1, r.head); errors.Is(err, ErrBusy) {
+			return r.checkTruncation(r.head)
+		} else if !isRepeated {
+			return err
+		}
+		if r.padding == paddingUnknown {
+			distinctCount, repeatedCount, err := r.log.countCommits(r.cursor.Frame+1, r.head)
+			if err != nil {
+				return err
+			}
+			if r.padding = paddingPresent; distinctCount+repeatedCount <= r.minUnreadCount {
+				r.padding = paddingAbsent
+				return nil
+			}
+		}
+		cursor.Frame++
+		if _, err := r.readCheckedFrame(cursor.Frame, r.head, &cursor.Checksum); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // ReadNewPage fills image with page as transaction leaves it.
@@ -72,8 +127,9 @@ func (r *Reader) ReadNewPage(transaction *Transaction, page uint32, image []byte
 // Advance moves the cursor past transaction, which the caller has stored.
 func (r *Reader) Advance(transaction *Transaction) {
 	maps.Copy(r.lastFrames, transaction.frames)
-	r.cursor = transaction.Cursor
+	r.cursor, r.minUnreadCount = transaction.Cursor, max(r.minUnreadCount, 1)-1
 	if r.cursor.Stamp = (Stamp{}); r.IsCaughtUp() {
+		r.minUnreadCount = 0
 		r.timeline.dropThrough(r.head)
 	}
 }

@@ -32,6 +32,8 @@ type fileEvents struct {
 	// walEpoch increases whenever the -wal file appears or disappears.
 	walEpoch uint64
 	hasWAL   bool
+	// walOpenCount increases whenever the -wal file is opened, and indexEpoch whenever a -shm file appears.
+	walOpenCount, indexEpoch uint64
 	// modificationCount counts writes to the database file. The kernel merges consecutive ones.
 	modificationCount uint64
 	// sessionCount increases when a process resets the wal-index, or uses a WAL that has none.
@@ -59,6 +61,10 @@ type subscription struct {
 	isPending atomic.Bool
 	// quietTime precedes the event that has set isPending.
 	quietTime time.Time
+	// isPendingWrite is set if that event was a write to the database file.
+	isPendingWrite bool
+	// walUseCount increases whenever the -wal file is opened or closed.
+	walUseCount atomic.Uint64
 	// unexplainedWriteTime precedes every write to the database file that is not known to be a checkpoint's, or is zero.
 	unexplainedWriteTime time.Time
 	wake                 func()
@@ -289,7 +295,7 @@ func (w *Watcher) deliverEvent(watch int32, mask uint32, name string) {
 
 func (w *Watcher) deliverWALEvent(target *subscription, mask uint32) {
 	if mask&descriptorMask != 0 {
-		target.descriptors.recordWALEvent(mask&unix.IN_OPEN != 0)
+		target.recordWALUse(mask&unix.IN_OPEN != 0)
 	}
 	if !target.watchesWALWrites || mask&unix.IN_CLOSE != 0 {
 		return
@@ -298,6 +304,13 @@ func (w *Watcher) deliverWALEvent(target *subscription, mask uint32) {
 		target.sessionCount++
 	}
 	w.setPending(target)
+}
+
+func (s *subscription) recordWALUse(isOpen bool) {
+	s.descriptors.recordWALEvent(isOpen)
+	if s.walUseCount.Add(1); isOpen {
+		s.walOpenCount++
+	}
 }
 
 func (w *Watcher) deliverDatabaseEvent(target *subscription, mask uint32) {
@@ -311,7 +324,9 @@ func (w *Watcher) deliverDatabaseEvent(target *subscription, mask uint32) {
 	target.modificationCount++
 	w.markWriteUnexplained(target)
 	if target.isModified = target.isModified || !target.expectsCheckpoints; !target.expectsCheckpoints || target.watchesWALWrites {
+		isFirst := !target.isPending.Load()
 		w.setPending(target)
+		target.isPendingWrite = target.isPendingWrite || isFirst
 	}
 }
 
@@ -341,11 +356,18 @@ func (w *Watcher) deliverNameEvent(watch int32, hasAppeared bool, name string) {
 	if base, isWAL := strings.CutSuffix(name, walSuffix); isWAL {
 		if target := w.byName[directoryEntry{watch, base}]; target != nil {
 			target.walEpoch++
-			target.descriptors.recordWALEvent(hasAppeared)
+			target.recordWALUse(hasAppeared)
 			target.hasWAL, target.expectsCheckpoints = hasAppeared, false
 			w.setPending(target)
 		} else {
 			name = base // A database that was refused may have entered WAL mode.
+		}
+	}
+	if base, isIndex := strings.CutSuffix(name, indexSuffix); isIndex && hasAppeared {
+		if target := w.byName[directoryEntry{watch, base}]; target != nil {
+			if target.indexEpoch++; target.indexWatch != 0 {
+				w.setPending(target)
+			}
 		}
 	}
 	if hasAppeared && watch == w.listedWatch && !IsSidecar(name) {
@@ -355,7 +377,7 @@ func (w *Watcher) deliverNameEvent(watch int32, hasAppeared bool, name string) {
 
 func (w *Watcher) setPending(target *subscription) {
 	if !target.isPending.Swap(true) {
-		target.quietTime = w.getReadTime()
+		target.quietTime, target.isPendingWrite = w.getReadTime(), false
 	}
 	target.wake()
 }

@@ -1,0 +1,163 @@
+package agent_test
+
+import (
+	"context"
+	"os"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/vfs"
+	"bilberry.dev/bilberry/internal/format/wal"
+	"bilberry.dev/bilberry/internal/server/agent"
+	"bilberry.dev/bilberry/internal/testsupport/stocksqlite"
+)
+
+// breakpoint stops a goroutine of the agent while the test's goroutine acts.
+type breakpoint struct {
+	ctx              context.Context
+	reached, resumed chan struct{}
+}
+
+func newBreakpoint(t *testing.T) *breakpoint {
+	return &breakpoint{t.Context(), make(chan struct{}), make(chan struct{})}
+}
+
+func (b *breakpoint) waitForTest() {
+	select {
+	case b.reached <- struct{}{}:
+		<-b.resumed
+	case <-b.ctx.Done():
+	}
+}
+
+func (b *breakpoint) runWhenReached(t *testing.T, action func()) {
+	t.Helper()
+	select {
+	case <-b.reached:
+		defer func() { b.resumed <- struct{}{} }()
+		action()
+	case <-time.After(waitTimeout):
+		require.Fail(t, "the agent has not reached the breakpoint")
+	}
+}
+
+// hookedFS calls onSegmentOpen before it opens a spool segment.
+type hookedFS struct {
+	vfs.FS
+	onSegmentOpen func()
+}
+
+func (f hookedFS) OpenFile(path string, flag int) (vfs.File, error) {
+	if strings.HasSuffix(path, ".spool") && flag&(os.O_WRONLY|os.O_RDWR) != 0 {
+		f.onSegmentOpen()
+	}
+	return f.FS.OpenFile(path, flag)
+}
+
+func TestScanThatOverlapsTwoConnectionsGivesAStateOfTheFile(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 1)
+	d := f.createDatabase("shop", stocksqlite.Python, 4096)
+	index, err := os.Open(d.path + "-shm")
+	require.NoError(t, err)
+	defer index.Close()
+	// The first write to the spool under a reader slot lies between the start of the copy and its only chunk.
+	beforeScan := newBreakpoint(t)
+	var once sync.Once
+	f.runAgent(agent.Options{FS: hookedFS{vfs.OS, func() {
+		lock := unix.Flock_t{Type: unix.F_WRLCK, Start: wal.ReadLockOffset, Len: wal.ReaderSlotCount}
+		if unix.FcntlFlock(index.Fd(), unix.F_OFD_GETLK, &lock) == nil && lock.Type != unix.F_UNLCK {
+			once.Do(beforeScan.waitForTest)
+		}
+	}}})
+	beforeScan.runWhenReached(t, func() {
+		d.commit("PRAGMA wal_checkpoint", increment)
+		d.writer.Close()
+		d.open()
+		d.commit("BEGIN", increment, "INSERT INTO items (value) VALUES (1)", "COMMIT")
+		d.writer.Close()
+	})
+	d.checkHistory()
+}
+
+func TestCopyEndsAlthoughConnectionsCloseBetweenItsChunks(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 1)
+	d := f.createDatabase("shop", stocksqlite.Python, 4096)
+	d.commit("INSERT INTO items (value) VALUES (zeroblob(3000000))")
+	afterChunk, isComplete := newBreakpoint(t), false
+	f.runAgent(agent.Options{OnProgress: func(completedBytes, totalBytes int64) {
+		if !isComplete {
+			isComplete = completedBytes == totalBytes
+			afterChunk.waitForTest()
+		}
+	}})
+	for isLast, chunkCount := false, 0; !isLast; chunkCount++ {
+		require.Less(t, chunkCount, 200, "the copy of 3 chunks does not end")
+		afterChunk.runWhenReached(t, func() {
+			isLast = isComplete
+			d.writer.Close()
+			d.open()
+			d.commit(increment)
+			d.writer.Close()
+			d.open()
+		})
+	}
+	d.checkHistory()
+
+	// The agent then lets the last close remove the WAL again.
+	f.waitUntil(func() error {
+		d.writer.Close()
+		_, err := os.Stat(d.path + "-wal")
+		if d.open(); err == nil {
+			return os.ErrExist
+		}
+		return nil
+	})
+}
+
+func TestUncapturedPeriodHasTheCommitsThatAPausedAgentMissed(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 1)
+	d := f.createDatabase("shop", stocksqlite.Python, 4096)
+	agent := f.startAgent()
+	d.waitForBackup()
+	d.waitForLock()
+	agent.pause()
+	d.commit(increment)
+	d.writer.Close()
+	d.open()
+	d.commit(increment)
+	missedTime := time.Now()
+	d.writer.Close()
+	time.Sleep(1500 * time.Millisecond)
+	agent.signal(syscall.SIGCONT)
+	d.requireUncaptured(0, missedTime)
+	status := d.waitForStatus(func(status adminapi.TenantStatus) bool { return len(status.Uncaptured) == 1 })
+	require.EqualValues(t, 0, status.Uncaptured[0].FromTxid)
+	require.EqualValues(t, 2, status.Uncaptured[0].ToTxid)
+}
+
+func TestWALThatAReaderHasGrownNeedsNoWriteLock(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 1)
+	d := f.createDatabase("shop", stocksqlite.Python, 4096)
+	agent := f.startAgent("--write-lock-wal-bytes", "1MiB")
+	d.waitForBackup()
+	d.commit("PRAGMA wal_autocheckpoint=0", "INSERT INTO items (value) VALUES (zeroblob(2000000))")
+	d.waitForBackup()
+	agent.pause()
+	d.commit("PRAGMA wal_checkpoint", increment)
+	agent.signal(syscall.SIGCONT)
+	d.waitForBackup()
+	count, err := agent.readMetric("write_locks_total")
+	require.NoError(t, err)
+	require.Zero(t, count)
+}
