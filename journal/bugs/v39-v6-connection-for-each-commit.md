@@ -6,10 +6,10 @@
 
 **Cause:** A whole connection can pass before the agent opens its WAL, which the close deletes.
 
-**Fix:** A resync that misses have restarted for a second holds the locks of an open connection until it ends. The close then leaves the WAL.
+**Fix:** A resync that misses have restarted for a second holds the locks of an open connection until the file has had no commit for a second. A close then leaves the WAL, and every commit keeps its txid. Afterwards a connection of the agent checkpoints and removes the WAL.
 
-**Cost:** Meanwhile, and until the application's next last close, the database file alone is incomplete, as beside any open connection.
+**Cost:** Meanwhile the database file alone is incomplete, as beside any open connection.
 
-**Status:** v6 is open. [Retaining the WAL always](../visible-writers.md) would harm the application.
+**Status:** v6 is open for files whose resyncs end sooner. [Retaining the WAL always](../visible-writers.md) would harm the application.
 
 **Tests:** `TestCopyEndsAlthoughConnectionsCloseBetweenItsChunks` and, expected to fail, `TestShortConnectionsKeepTheirTxids` in `test/agent`.

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"slices"
-	"strings"
 	"syscall"
 	"testing"
 
@@ -17,17 +15,17 @@ import (
 
 // runRandomSession opens one connection with random settings, commits, and ends it with or without a close.
 // It calls disturbAgent between its steps.
-func (d *database) runRandomSession(random *rand.Rand, disturbAgent func()) {
+func (d *database) runRandomSession(random *rand.Rand, disturbAgent, resumeAgent func()) {
 	d.t.Helper()
 	program := stocksqlite.Python
 	// A checkpoint that waited for a paused agent would never end.
-	settings := []string{"PRAGMA busy_timeout=0", fmt.Sprint("PRAGMA journal_size_limit=", -random.IntN(2))}
+	settings := []string{"PRAGMA busy_timeout=0"}
 	const readCounter, exclusiveMode = "SELECT * FROM counter", "PRAGMA locking_mode=EXCLUSIVE"
 	switch random.IntN(8) {
 	case 0:
 		settings = append(settings, exclusiveMode) // The wal-index is in the heap.
 	case 1:
-		settings = append(settings, readCounter, exclusiveMode)
+		settings = append(settings, readCounter, exclusiveMode, "BEGIN IMMEDIATE", "COMMIT")
 	case 2:
 		program, settings = stocksqlite.Shell, append(settings, ".filectrl persist_wal 1\n"+readCounter)
 	case 3:
@@ -37,15 +35,25 @@ func (d *database) runRandomSession(random *rand.Rand, disturbAgent func()) {
 	case 4:
 		program = stocksqlite.Shell
 	}
-	d.writer = stocksqlite.Open(d.t, program, d.path, settings...)
-	d.writer.Run("PRAGMA synchronous=OFF", "PRAGMA cache_size=5", fmt.Sprint("PRAGMA wal_autocheckpoint=", []int{10, 1000}[random.IntN(2)]))
+	d.writer = stocksqlite.Open(d.t, program, d.path)
+	for _, setting := range append(settings, readCounter) {
+		// An agent that retains the WAL counts as an open connection.
+		d.waitUntil(func() error {
+			_, err := d.writer.Try(setting)
+			if err != nil {
+				require.ErrorContains(d.t, err, "locked")
+				resumeAgent()
+			}
+			return err
+		})
+	}
+	d.writer.Run("PRAGMA synchronous=OFF", "PRAGMA cache_size=5", fmt.Sprint("PRAGMA journal_size_limit=", -random.IntN(2)),
+		fmt.Sprint("PRAGMA wal_autocheckpoint=", []int{10, 1000}[random.IntN(2)]))
 	for range random.IntN(5) {
 		if disturbAgent(); random.IntN(3) == 0 {
 			d.writer.Run("PRAGMA wal_checkpoint(" + []string{"PASSIVE", "RESTART", "TRUNCATE"}[random.IntN(3)] + ")")
 		} else {
-			d.commit(slices.DeleteFunc(stocksqlite.ListCommit(random, false), func(statement string) bool {
-				return strings.Contains(statement, "1500000")
-			})...)
+			d.commit(stocksqlite.ListCommit(random, false)...)
 		}
 	}
 	if disturbAgent(); random.IntN(2) == 0 {
@@ -81,7 +89,7 @@ func TestRandomApplicationsGiveOnlyStatesOfTheFile(t *testing.T) {
 	}
 	for sessionIndex := range testenv.ReadUint(t, "BILBERRY_AGENT_SESSIONS", 40) {
 		// A later resync would repair a missed commit before any txid lacked it.
-		if d.runRandomSession(random, disturbAgent); sessionIndex%4 == 3 {
+		if d.runRandomSession(random, disturbAgent, resumeAgent); sessionIndex%4 == 3 {
 			resumeAgent()
 			d.waitForBackup()
 		}

@@ -2,6 +2,7 @@ package agent_test
 
 import (
 	"context"
+	"errors"
 	"os"
 	"strings"
 	"sync"
@@ -65,6 +66,7 @@ func TestScanThatOverlapsTwoConnectionsGivesAStateOfTheFile(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, 1)
 	d := f.createDatabase("shop", stocksqlite.Python, 4096)
+	d.writer.Run("PRAGMA wal_checkpoint(TRUNCATE)")
 	index, err := os.Open(d.path + "-shm")
 	require.NoError(t, err)
 	defer index.Close()
@@ -78,7 +80,7 @@ func TestScanThatOverlapsTwoConnectionsGivesAStateOfTheFile(t *testing.T) {
 		}
 	}}})
 	beforeScan.runWhenReached(t, func() {
-		d.commit("PRAGMA wal_checkpoint", increment)
+		d.commit(increment)
 		d.writer.Close()
 		d.open()
 		d.commit("BEGIN", increment, "INSERT INTO items (value) VALUES (1)", "COMMIT")
@@ -110,17 +112,21 @@ func TestCopyEndsAlthoughConnectionsCloseBetweenItsChunks(t *testing.T) {
 			d.open()
 		})
 	}
-	d.checkHistory()
 
-	// The agent then lets the last close remove the WAL again.
+	// Once the application is quiet, the database file alone is complete again.
+	d.writer.Close()
 	f.waitUntil(func() error {
-		d.writer.Close()
-		_, err := os.Stat(d.path + "-wal")
-		if d.open(); err == nil {
-			return os.ErrExist
+		if _, err := os.Stat(d.path + "-wal"); err == nil {
+			return errors.New("the WAL remains")
 		}
 		return nil
 	})
+	image, err := os.ReadFile(d.path)
+	require.NoError(t, err)
+	require.Equal(t, d.records[len(d.records)-1].hash, stocksqlite.HashImage(image))
+	d.open()
+	d.commit(increment)
+	d.requireEveryCommit()
 }
 
 func TestUncapturedPeriodHasTheCommitsThatAPausedAgentMissed(t *testing.T) {

@@ -44,8 +44,6 @@ type scan struct {
 	start sourceapi.VerifiedState
 	// startTime includes the earlier attempts of a resync.
 	startTime time.Time
-	// retainsWAL is set for a resync that an application's last closes would otherwise keep restarting.
-	retainsWAL bool
 }
 
 type auditResult struct {
@@ -81,7 +79,8 @@ func (c *capture) startResync(cause string) {
 	}
 	next := &scan{nextPage: 1, startTime: time.Now()}
 	if c.isScanningForResync() {
-		next.startTime, next.retainsWAL = c.scan.startTime, time.Since(c.scan.startTime) > resyncRestartTimeout
+		next.startTime = c.scan.startTime
+		c.retainsWAL = c.retainsWAL || time.Since(next.startTime) > resyncRestartTimeout
 	}
 	c.endScan(errScanInterrupted)
 	c.scan, c.state.Cursor, c.isAuditRequested = next, walreader.Cursor{}, false
@@ -120,7 +119,7 @@ func (c *capture) advanceScan() (delay time.Duration, _ error) {
 	case c.scan.isComplete && !c.reader.IsAtPresent():
 		return 0, nil // A commit that is still unknown may have written pages under the scan.
 	case c.scan.isComplete && isResync:
-		return 0, c.finishResync() // The next step releases a retained WAL.
+		return untilWoken, c.finishResync()
 	case c.scan.isComplete:
 		return 0, c.finishAudit()
 	case isResync && (c.spool.IsFull() || c.countUndeliveredBytes() > maxScanBacklogBytes):
