@@ -59,7 +59,7 @@ followed is logged with the cause, and tried again. Run the agent as the applica
 	flags.Var(sizeFlag{&options.MaxWALBytes}, "max-wal-bytes", "limit of each WAL while the spool is full")
 	flags.StringVar((*string)(&options.OnSpoolFull), "on-spool-full", string(agent.RefuseWrites),
 		"`ACTION` at both limits: refuse_writes, or resync, which leaves a period uncaptured")
-	flags.Var(sizeFlag{&options.WriteLockWALBytes}, "write-lock-wal-bytes", "size above which the agent briefly takes the write lock to let a WAL restart")
+	flags.Var(sizeFlag{&options.WriteLockWALBytes}, "write-lock-wal-bytes", "growth after which the agent briefly takes the write lock to let a WAL restart")
 	flags.DurationVar(&options.AuditInterval, "audit-interval", agent.DefaultAuditInterval, "time between two comparisons of every page of a file")
 	flags.StringVar(&listen, "listen", "", "serve /metrics at `HOST:PORT`")
 	for _, name := range []string{"pattern", "name-prefix", "max-spool-bytes", "max-wal-bytes", "write-lock-wal-bytes", "audit-interval", "listen"} {

@@ -56,7 +56,7 @@ type Options struct {
 	// MaxSpoolBytes bounds the spools of all files together, and MaxWALBytes each WAL while they are full.
 	MaxSpoolBytes, MaxWALBytes int64
 	OnSpoolFull                SpoolFullPolicy
-	// WriteLockWALBytes is the size of a WAL above which the agent takes the write lock to let it restart.
+	// WriteLockWALBytes is how far the agent's own lock may grow a WAL before it takes the write lock to let it restart.
 	WriteLockWALBytes int64
 	AuditInterval     time.Duration
 	Logger            *slog.Logger
