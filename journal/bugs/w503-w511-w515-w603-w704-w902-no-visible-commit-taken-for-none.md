@@ -10,6 +10,6 @@
 
 **Cost:** One lock test in each refresh, and a lock test and a read of events for each closed file in each heartbeat. Neither was timed. A cutover of a file with an unused WAL needs the agent to own that WAL.
 
-**Limit:** A connection with a hidden WAL that opens, commits and is killed between two heartbeats leaves nothing beside the followed path. Its commits are found when a later connection checkpoints them, and the listed period starts too late.
+**Open part of w902:** A connection with a hidden WAL that ends without a close leaves nothing beside the followed path, and has the events of a connection without a statement. Its commits are found when a later connection checkpoints them, and the listed period starts too late.
 
 **Tests:** `visibility_test.go` in `sqlite/walreader`, and `TestRandomApplicationsGiveOnlyStatesOfTheFile` in `test/agent`.

@@ -71,7 +71,7 @@ func (f *follower) runCapture(ctx context.Context) (err error) {
 	defer func() {
 		f.updateStatus(func() { f.reader, f.walBytes, f.blocksWrites, f.isResyncing = nil, 0, false, false })
 		f.agent.poller.remove(c.polled)
-		c.endScan(fmt.Errorf("the file was closed: %v", cmp.Or(err, ctx.Err())))
+		c.endScan(fmt.Errorf("the file was closed: %w", cmp.Or(err, ctx.Err())))
 		c.closeRetainedWAL()
 		err = errors.Join(err, c.storeCursor(true), c.reader.Close())
 	}()

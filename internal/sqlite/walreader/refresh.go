@@ -70,23 +70,17 @@ func (r *Reader) refreshHead() error {
 			return err
 		}
 		isObsolete := r.log != nil && (events.walEpoch != r.log.epoch || events.isReplaced)
-		err := errors.Join(r.updateConnectionLocks(), r.detectOverwrite(events))
-		if err != nil {
+		if err := errors.Join(r.updateConnectionLocks(), r.detectOverwrite(events)); err != nil {
 			return err
 		}
-		status := indexUnused
-		if r.index != nil {
-			if status, err = r.checkIndex(events, isObsolete); err == nil && status == indexOutdated {
-				err = r.abandonIndex()
-			}
-			if err != nil {
-				return err
-			}
+		isLive, err := r.dropOutdatedIndex(events, isObsolete)
+		if err != nil {
+			return err
 		}
 		switch {
 		case r.index != nil:
 			// An application whose WAL was deleted by mistake goes on using it.
-			err = r.refreshLive(start, events, isObsolete && (status != indexLive || events.isReplaced))
+			err = r.refreshLive(start, events, isObsolete && (!isLive || events.isReplaced))
 		case events.isReplaced:
 			return ErrReplaced
 		case isObsolete:

@@ -77,6 +77,18 @@ func (r *Reader) checkIndex(events fileEvents, isObsolete bool) (indexStatus, er
 	return indexOutdated, err
 }
 
+// dropOutdatedIndex leaves a wal-index mapped only if it has every commit, and reports whether a process uses it.
+func (r *Reader) dropOutdatedIndex(events fileEvents, isObsolete bool) (isLive bool, _ error) {
+	if r.index == nil {
+		return false, nil
+	}
+	status, err := r.checkIndex(events, isObsolete)
+	if err == nil && status == indexOutdated {
+		err = r.abandonIndex()
+	}
+	return status == indexLive, err
+}
+
 // isIndexCurrent is checkIndex between two calls of Refresh.
 func (r *Reader) isIndexCurrent() (bool, error) {
 	events, err := r.readEvents()

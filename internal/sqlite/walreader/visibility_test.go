@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 	"bilberry.dev/bilberry/internal/testsupport/stocksqlite"
 )
 
@@ -144,6 +145,21 @@ func TestConnectionWithAnotherWALIsRefused(t *testing.T) {
 			r.requireResync("not visible")
 		})
 	}
+}
+
+func TestKilledConnectionWithAnotherWALHoldsTheWatermark(t *testing.T) {
+	r, writer := newReplica(t, stocksqlite.Python, 4096)
+	writer.Close()
+	r.requireCommits()
+	linkPath := filepath.Join(t.TempDir(), "link.db")
+	require.NoError(t, os.Link(r.path, linkPath))
+	stocksqlite.Open(t, stocksqlite.Python, linkPath, increment).Kill()
+	commitTime := time.Now()
+	var violation error
+	if _, cause := r.read(); cause == "" && r.pollWatermarkNow().After(commitTime) {
+		violation = errors.New("the watermark has passed a hidden commit")
+	}
+	knownbug.ExpectFailure(t, "w902", "passed a hidden commit", violation)
 }
 
 func TestConnectionWithoutLocksPreventsTheFence(t *testing.T) {
