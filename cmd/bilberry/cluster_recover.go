@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -20,6 +21,9 @@ Each tenant keeps its id, name and tokens, and continues from its latest state t
 10^14 txids later. Later commits, deletions and token revocations are lost. The command
 does not contact the original bucket or its nodes. If it is interrupted, repeat it.
 
+If a missing, corrupt or unreadable object would cost a tenant commits, the command lists it, changes
+no tenant and exits with 5, as does the dry run. Put the object back and repeat it, or add --accept-loss.
+
 Afterwards start nodes with empty data directories and the original's token_keys on the store.`,
 		Example: `  bilberry cluster recover --store s3://backups-west/production --dry-run
   bilberry cluster recover --store s3://backups-west/production --force`,
@@ -27,6 +31,7 @@ Afterwards start nodes with empty data directories and the original's token_keys
 	}
 	isDryRun := command.Flags().Bool("dry-run", false, "report what each tenant would keep, and change nothing")
 	isForced := command.Flags().Bool("force", false, "confirm that no node uses this store, and that it ends as a mirror")
+	acceptsLoss := command.Flags().Bool("accept-loss", false, "continue without the missing, corrupt and unreadable objects that the report lists")
 	heldIDs := command.Flags().StringSlice("held-name", nil, "ids of deleted tenants that held their names, if the command asks")
 	abortedIDs := command.Flags().StringSlice("aborted-creation", nil, "ids of deleted tenants whose creation failed, if the command asks")
 	addStoreFlag(command)
@@ -52,15 +57,20 @@ Afterwards start nodes with empty data directories and the original's token_keys
 		}
 		ctx, stopProgressBar := startProgressBar(command)
 		var report recovery.Report
-		if *isDryRun {
-			report, err = recovery.Preview(ctx, store, storeURL, decisions...)
-		} else {
+		switch {
+		case *isDryRun:
+			if report, err = recovery.Preview(ctx, store, storeURL, decisions...); err == nil && !*acceptsLoss {
+				err = report.CheckObjects()
+			}
+		case *acceptsLoss:
+			report, err = recovery.RecoverAcceptingLoss(ctx, store, storeURL, decisions...)
+		default:
 			report, err = recovery.Recover(ctx, store, storeURL, decisions...)
 		}
-		if stopProgressBar(); err != nil {
+		if stopProgressBar(); err != nil && len(report.UnusableObjects) == 0 {
 			return convertErrorKey(store, err)
 		}
-		return printResult(command, report, "%s", formatRecoveryReport(report, *isDryRun))
+		return errors.Join(printResult(command, report, "%s", formatRecoveryReport(report, *isDryRun)), err)
 	}
 	return command
 }
@@ -90,10 +100,17 @@ func formatRecoveryReport(report recovery.Report, isDryRun bool) string {
 		for _, lost := range tenant.Lost {
 			fmt.Fprintf(&notes, "Txids %d to %d of %s (%s) do not restore.\n", lost.FromTxid, lost.ToTxid, tenant.Name, tenant.ID)
 		}
+		if tenant.EndsBefore != "" {
+			fmt.Fprintf(&notes, "%s (%s) ends at txid %d of %d, before %s.\n",
+				tenant.Name, tenant.ID, tenant.LastTxid, tenant.LastKnownTxid, tenant.EndsBefore)
+		}
 		if len(tenant.Branches) > 0 {
 			fmt.Fprintf(&notes, "`restore --branch` reads the branches %v of %s until they expire.\n",
 				tenant.Branches, tenant.Name)
 		}
+	}
+	for _, object := range report.UnusableObjects {
+		fmt.Fprintf(&notes, "%s (%s) needs %s: %s.\n", object.TenantName, object.Tenant, object.Key, object.Code)
 	}
 	summary := fmt.Sprintf("%d live, %d deleted, %d damaged and %d absent tenants",
 		counts[recovery.StateLive], counts[recovery.StateDeleted], counts[recovery.StateDamaged], counts[recovery.StateAbsent])
@@ -102,6 +119,8 @@ func formatRecoveryReport(report recovery.Report, isDryRun bool) string {
 		fmt.Fprintf(&notes, "The store was already recovered as cluster %s. Nothing was changed.\n", report.ClusterID)
 	case isDryRun:
 		fmt.Fprintf(&notes, "Would recover %s. Nothing was changed.\n", summary)
+	case report.ClusterID == "":
+		fmt.Fprintf(&notes, "Stopped before recovering %s. Mirror processes have ended, and no tenant was changed.\n", summary)
 	default:
 		fmt.Fprintf(&notes, "Recovered %s as cluster %s.\nStart nodes with empty data directories, and repeat the latest token revocations and deletions.\n",
 			summary, report.ClusterID)

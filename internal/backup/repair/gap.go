@@ -5,6 +5,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/backup/compaction"
 	"bilberry.dev/bilberry/internal/backup/retention"
+	"bilberry.dev/bilberry/internal/backup/verify"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
@@ -26,19 +27,32 @@ func (r *Repairer) recoverGaps(ctx context.Context, offered *manifest.Manifest) 
 		if err != nil {
 			return err
 		}
-		lostStream, _ := stream.ParseStreamOfKey(gap.Key)
-		for _, id := range append([]chain.StreamID{lostStream}, gap.FormerStreams...) {
-			tails, err := stream.ReadRetiredTails(ctx, r.Tenant.DataStore, id, m.Tenant, missing)
-			if err != nil && !failure.IsDamage(err) {
-				return err
-			}
-			sources = append(sources, r.listTailSources(ctx, id, tails)...)
+		retired, err := r.listRetiredSources(ctx, gap, missing)
+		if err != nil {
+			return err
 		}
-		if err := r.recoverGap(ctx, missing, sources); err != nil && !failure.IsDamage(err) {
+		if err := r.recoverGap(ctx, missing, append(sources, retired...)); err != nil && !failure.IsDamage(err) {
 			return err
 		}
 	}
 	return nil
+}
+
+// listRetiredSources returns what the streams of gap have of missing.
+func (r *Repairer) listRetiredSources(ctx context.Context, gap manifest.Gap, missing chain.Range) (sources []recordSource, _ error) {
+	if gap.IsBehindUnusableObject() {
+		sources, err := r.listUnreachedSources(ctx, gap.FormerStreams[0])
+		return sources, verify.Findings{}.AddDamage(err)
+	}
+	lostStream, _ := stream.ParseStreamOfKey(gap.Key)
+	for _, id := range append([]chain.StreamID{lostStream}, gap.FormerStreams...) {
+		tails, err := stream.ReadRetiredTails(ctx, r.Tenant.DataStore, id, r.Tenant.ID, missing)
+		if err != nil && !failure.IsDamage(err) {
+			return nil, err
+		}
+		sources = append(sources, r.listTailSources(ctx, id, tails)...)
+	}
+	return sources, nil
 }
 
 // recoverGap extends the generation that ends before missing, and those whose bases are in that range.

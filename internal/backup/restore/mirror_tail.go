@@ -78,7 +78,7 @@ func (t *MirrorTails) extendTail(ctx context.Context, m *manifest.Manifest, resu
 				continue
 			}
 			for _, piece := range run.Pieces[first:] {
-				result.Pieces = append(result.Pieces, convertMirroredPiece(piece))
+				result.Pieces = append(result.Pieces, ConvertMirroredPiece(piece))
 			}
 			result.Head = run.Head
 		}
@@ -98,7 +98,7 @@ func (t *MirrorTails) checkContinues(ctx context.Context, tenant chain.TenantID,
 	if piece.FirstTxid > head.Txid {
 		return piece.Continues(head), nil
 	}
-	reader := NewPieceReader(t.store, tenant, chain.Position{Txid: piece.FirstTxid - 1}, []stream.Piece{convertMirroredPiece(piece)})
+	reader := NewPieceReader(t.store, tenant, chain.Position{Txid: piece.FirstTxid - 1}, []stream.Piece{ConvertMirroredPiece(piece)})
 	for record, err := range reader.ReadRecords(ctx, head.Txid-1, head.Txid) {
 		if err != nil || record.Final {
 			return record.Position == head, err
@@ -107,7 +107,8 @@ func (t *MirrorTails) checkContinues(ctx context.Context, tenant chain.TenantID,
 	return false, nil
 }
 
-func convertMirroredPiece(piece mirrorindex.Piece) stream.Piece {
+// ConvertMirroredPiece returns piece in the form that NewPieceReader takes.
+func ConvertMirroredPiece(piece mirrorindex.Piece) stream.Piece {
 	return stream.Piece{
 		FirstTxid: piece.FirstTxid, LastTxid: piece.LastTxid, LastTime: piece.LastTime,
 		Key: piece.Key, Offset: piece.Offset, Length: piece.Length, Segment: piece.Segment,

@@ -26,19 +26,15 @@ func (p *chainPlan) checkArchives(ctx context.Context) error {
 		generations, err := catalog.ReadArchive(ctx, p.store, archive)
 		isIncomplete := failure.IsDamage(err) || m.IsKeyDamaged(archive.Copies[0].Key)
 		if failure.IsDamage(err) {
-			damage := failure.From(err)
-			if generations, err = p.readSubstitute(ctx, archive); generations == nil && err == nil && canMove {
-				generations, err = p.rebuildArchive(ctx, index, following)
-			}
-			if generations == nil || !canMove {
-				generations = nil
-				markArchive(m, archive, damage.Code)
-			}
+			generations, err = p.replaceArchive(ctx, index, failure.From(err), following, canMove)
 		}
 		if err != nil {
 			return err
 		}
 		if canMove = canMove && generations != nil; !canMove {
+			if err := p.noteArchivedDamage(ctx, generations); err != nil {
+				return err
+			}
 			continue
 		}
 		if err := manifest.CheckNoUnknownFields(generations); err != nil {
@@ -58,6 +54,41 @@ func (p *chainPlan) checkArchives(ctx context.Context) error {
 			// The garbage may list the substitute's objects. The orphan sweep deletes what stays unreferenced.
 			m.Archives, m.Generations, m.Garbage, following = m.Archives[:index], slices.Concat(following, m.Generations), nil, nil
 			addMissingParents(m)
+		}
+	}
+	return nil
+}
+
+// replaceArchive returns generations in place of the archive at index, which has damage, or marks it and returns nil.
+func (p *chainPlan) replaceArchive(
+	ctx context.Context, index int, damage *failure.Error, following []manifest.Generation, canMove bool,
+) (generations []manifest.Generation, err error) {
+	archive := p.manifest.Archives[index]
+	if canMove {
+		if generations, err = p.readSubstitute(ctx, archive); generations == nil && err == nil {
+			generations, err = p.rebuildArchive(ctx, index, following)
+		}
+	}
+	if generations != nil {
+		p.replacedArchives = append(p.replacedArchives, damage)
+		return generations, err
+	}
+	if !p.manifest.IsKeyDamaged(archive.Copies[0].Key) {
+		p.noteUnusable(damage)
+	}
+	markArchive(p.manifest, archive, damage.Code)
+	return nil, err
+}
+
+// noteArchivedDamage covers generations that stay in their archive, which the walk does not reach.
+func (p *chainPlan) noteArchivedDamage(ctx context.Context, generations []manifest.Generation) error {
+	for _, generation := range generations {
+		damage, err := p.findDamage(ctx, generation)
+		if err != nil {
+			return err
+		}
+		if damage != nil && !p.manifest.IsKeyDamaged(damage.Key) {
+			p.noteUnusable(damage)
 		}
 	}
 	return nil

@@ -1,10 +1,13 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
 	"slices"
+
+	"golang.org/x/sync/semaphore"
 
 	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/backup/verify"
@@ -24,7 +27,10 @@ type chainPlan struct {
 	store    objectstore.Store
 	manifest *manifest.Manifest
 	// sizes is the listing of the tenant's objects.
-	sizes   map[string]int64
+	sizes map[string]int64
+	// isRead has the objects that checkContent has read, and damaged the unusable ones among them.
+	isRead  map[string]bool
+	damaged map[string]*failure.Error
 	sources transactionSources
 	// mirrored has pieces only in a mirror.
 	mirrored stream.Tail
@@ -37,14 +43,24 @@ type chainPlan struct {
 	hasPath bool
 	// partial has the runs that lead to last, if they end within a missing segment.
 	partial []segment.Ref
+	// obstacle is the first unusable object after last, or nil.
+	obstacle *failure.Error
+	// unusable has the objects that cost points which the manifest does not list as lost.
+	unusable []*failure.Error
+	// replacedArchives has the damage of the archives that have a substitute, which may be incomplete.
+	replacedArchives []*failure.Error
+	unreached        *unreachedHistory
 }
 
-func (r *recovery) planChain(ctx context.Context, t *tenant, tails *restore.MirrorTails) (err error) {
+func (r *recovery) planChain(ctx context.Context, t *tenant, tails *restore.MirrorTails, memory *semaphore.Weighted) (err error) {
 	m := t.next
-	plan := &chainPlan{store: r.store, manifest: m, runs: map[chain.Txid]run{}, last: m.Compacted}
-	if m.IsTombstone() {
-		t.chain = plan
-		return nil
+	m.Branches = m.ListBranches()
+	plan := &chainPlan{
+		store: r.store, manifest: m, runs: map[chain.Txid]run{}, last: m.Compacted,
+		isRead: map[string]bool{}, damaged: map[string]*failure.Error{},
+	}
+	if t.chain = plan; m.IsTombstone() {
+		return plan.checkHeldObjects(ctx)
 	}
 	if plan.mirrored, err = tails.ReadTail(ctx, m); err != nil {
 		return err
@@ -53,22 +69,29 @@ func (r *recovery) planChain(ctx context.Context, t *tenant, tails *restore.Mirr
 	if err := plan.listObjects(ctx); err != nil {
 		return err
 	}
-	if err = plan.checkArchives(ctx); err == nil {
+	if err = plan.checkContent(ctx, memory); err == nil {
+		err = plan.checkHeldObjects(ctx)
+	}
+	if err == nil {
+		err = plan.checkArchives(ctx)
+	}
+	if err == nil {
 		err = plan.walkGenerations(ctx, r.checkFirstBase(plan))
 	}
 	if err != nil {
 		return fmt.Errorf("tenant %q (%s): %w", m.Name, m.Tenant, err)
 	}
-	switch {
-	case r.isRecovered(t):
-	case len(plan.restorable) == 0 && r.isForkOfLostPoint(m):
-		t.next = nil
+	if r.isRecovered(t) {
 		return nil
-	default:
-		err = r.truncateManifest(ctx, plan)
 	}
-	t.chain = plan
-	return err
+	if end := m.CurrentGeneration().End(); len(plan.restorable) == 0 && end.Txid > plan.last.Txid {
+		plan.last = end // It restores once the object that its path lacks is back.
+	}
+	if plan.unreached = plan.findUnreachedHistory(); plan.unreached != nil {
+		plan.noteUnusable(plan.obstacle)
+		m.Branches = append(m.Branches, manifest.Branch{Revision: t.original.Revision, Last: t.original.Manifest.Compacted})
+	}
+	return r.truncateManifest(ctx, plan)
 }
 
 // checkFirstBase reports whether the base of the manifest's first generation restores without its own snapshot.
@@ -110,11 +133,17 @@ func (r *recovery) truncateManifest(ctx context.Context, plan *chainPlan) (err e
 	} else if m.UncertainTimes, err = timerecord.ReadRanges(ctx, r.store, m.Tenant, m.UncertainTimes...); err != nil {
 		return err
 	}
+	if err := r.truncateSource(ctx, m, last); err != nil {
+		return err
+	}
 	if (m.Mirror == nil && m.IsFollowing() || m.MayLackPeriods()) && last.Txid > m.Compacted.Txid {
 		// The manifest of a copy may be older than its packs, and then lacks the uncaptured periods between their commits.
 		m.AddSourcePeriod(manifest.SourcePeriod{IsCaptured: true, Range: chain.Range{
 			FromTxid: m.Compacted.Txid, ToTxid: last.Txid, FromTime: m.FindSourceClosedTime(m.Compacted) + 1, ToTime: last.Time - 1,
 		}})
+	}
+	if m.IsFollowing() {
+		closedTime = min(closedTime, m.FindSourceClosedTime(last))
 	}
 	if last.Txid < m.Compacted.Txid {
 		m.Garbage = nil // It may have the last copy of later transactions, which the orphan sweep keeps.
@@ -141,28 +170,12 @@ func (p *chainPlan) listObjects(ctx context.Context) error {
 	return nil
 }
 
-// findDamage returns the damage of the first unusable object of generation. It reads an object only if the
-// listing lacks it or has another size, or if the manifest marks it: a mirror may have what its source has lost.
-func (p *chainPlan) findDamage(ctx context.Context, generation manifest.Generation) (damage *failure.Error, _ error) {
-	for object, err := range verify.ListObjectsOf(ctx, p.store, generation) {
-		if err == nil && (p.sizes[object.Key] != object.Size || object.IsUnreadableList || verify.IsMarked(p.manifest, object)) {
-			_, err = objectstore.GetVerified(ctx, p.store, object.ObjectRef)
-		}
-		if failure.IsDamage(err) {
-			return failure.From(err), nil
-		} else if err != nil {
-			return nil, err
-		}
-	}
-	return nil, nil
-}
-
 func (p *chainPlan) walkGenerations(ctx context.Context, isBaseRestorable bool) error {
 	m := p.manifest
 	p.hasPath = isBaseRestorable
 	for index := range m.Generations {
 		generation := &m.Generations[index]
-		if index > 0 && generation.Reason == manifest.ReasonRewind {
+		if index > 0 && (generation.Reason == manifest.ReasonRewind || generation.Reason == manifest.ReasonAcceptedLoss) {
 			p.hasPath = p.canRestore(generation.Parent.Txid)
 		}
 		if err := p.checkSnapshot(ctx, generation); err != nil {
@@ -203,7 +216,7 @@ func (p *chainPlan) canRestore(txid chain.Txid) bool {
 func (p *chainPlan) advanceTo(first chain.Txid, position chain.Position) {
 	if p.hasPath {
 		p.restorable = append(p.restorable, chain.Range{FromTxid: first, ToTxid: position.Txid})
-		p.last, p.partial = position, nil
+		p.last, p.partial, p.obstacle = position, nil, nil
 	}
 }
 
@@ -234,7 +247,23 @@ func (p *chainPlan) removeSnapshotMarks(generation *manifest.Generation) {
 }
 
 func (p *chainPlan) addMark(generation *manifest.Generation, kind manifest.ObjectKind, damage *failure.Error, lost chain.Range) {
+	if !p.manifest.IsKeyDamaged(damage.Key) && (kind != manifest.KindSnapshot || !p.manifest.IsSnapshotDamaged(generation.ID)) {
+		p.noteUnusable(damage)
+	}
 	verify.AddMarks(p.manifest, []manifest.Damage{{Key: damage.Key, Kind: kind, Code: damage.Code, Generation: generation.ID, Range: lost}})
+}
+
+func (p *chainPlan) noteUnusable(damage *failure.Error) {
+	if !slices.ContainsFunc(p.unusable, func(other *failure.Error) bool { return other.Key == damage.Key }) {
+		p.unusable = append(p.unusable, damage)
+	}
+}
+
+// endPath records that the walk cannot pass damage, which is nil where the transactions end.
+func (p *chainPlan) endPath(damage *failure.Error) {
+	if p.hasPath {
+		p.hasPath, p.obstacle = false, damage
+	}
 }
 
 // checkSegments replaces each unusable segment of generation whose transactions the sources have, and marks the others.
@@ -264,7 +293,8 @@ func (p *chainPlan) checkSegments(ctx context.Context, generation *manifest.Gene
 			}
 			p.addMark(generation, manifest.KindSegment, damage,
 				chain.Range{FromTxid: ref.FirstTxid, FromTime: ref.FirstTime, ToTxid: ref.Last.Txid, ToTime: ref.Last.Time})
-			p.hasPath, replacements = false, []segment.Ref{ref}
+			p.endPath(damage)
+			replacements = []segment.Ref{ref}
 		}
 		segments, previous = append(segments, replacements...), ref.Last
 	}
@@ -285,13 +315,28 @@ func (p *chainPlan) extendGeneration(ctx context.Context, generation *manifest.G
 	if generation.Segments = append(generation.Segments, refs...); len(refs) > 0 {
 		p.advanceTo(start.Txid+1, generation.End())
 	}
-	if end := generation.End(); end.Txid < limit {
-		_, isListed := p.manifest.FindLostRange(end.Txid + 1)
-		if p.hasPath = false; limit != math.MaxUint64 && (!isListed || len(refs) > 0) {
-			missing := failure.NewMissing(p.sources.findPackKey(p.manifest, end.Txid+1))
-			p.addMark(generation, manifest.KindPack, missing, chain.Range{FromTxid: end.Txid + 1, FromTime: end.Time, ToTxid: limit})
+	end := generation.End()
+	if end.Txid >= limit {
+		return nil
+	}
+	damage, err := p.sources.findDamageAfter(ctx, p.manifest, end)
+	if err != nil {
+		return err
+	}
+	if limit == math.MaxUint64 {
+		if damage == nil && p.mirrored.Damage != nil {
+			damage = failure.From(p.mirrored.Damage)
+		}
+		if len(p.restorable) == 0 {
+			p.obstacle = damage
+		}
+	} else {
+		damage = cmp.Or(damage, failure.NewMissing(p.sources.findPackKey(p.manifest, end.Txid+1)))
+		if _, isListed := p.manifest.FindLostRange(end.Txid + 1); !isListed || len(refs) > 0 {
+			p.addMark(generation, manifest.KindPack, damage, chain.Range{FromTxid: end.Txid + 1, FromTime: end.Time, ToTxid: limit})
 		}
 	}
+	p.endPath(damage)
 	return nil
 }
 

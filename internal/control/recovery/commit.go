@@ -23,12 +23,16 @@ import (
 	"bilberry.dev/bilberry/internal/store/snapshot"
 )
 
-// ownershipEpochStep exceeds the changes of owner that a copy can have missed, whose witnesses and markers it may have.
+// ownershipEpochStep exceeds the changes of owner that a copy can have missed, whose witnesses and markers it may have,
+// together with the revocations of all of a tenant's tokens: the next one of those takes at least the ownership epoch.
 const ownershipEpochStep = 1_000_000
 
 // commit replaces the former streams only after the last manifest that needs their packs.
 func (r *recovery) commit(ctx context.Context) error {
 	progress.Report(ctx, "writing manifests", 0, 0)
+	if err := r.storeUnreachedHistories(ctx); err != nil {
+		return err
+	}
 	err := parallel.ForEach(ctx, r.listTenants(), concurrency, func(ctx context.Context, t *tenant) error {
 		if err := r.writeManifest(ctx, t); err != nil {
 			return fmt.Errorf("recover tenant %q (%s): %w", t.name, t.id, err)
@@ -85,7 +89,7 @@ func (r *recovery) writeManifest(ctx context.Context, t *tenant) error {
 // finishManifest adds the segments of the plan and the gap, and gives the tenant to the recovery's stream.
 func (r *recovery) finishManifest(ctx context.Context, t *tenant) error {
 	m := t.next
-	m.Branches, m.DormantAt = m.ListBranches(), 0
+	m.DormantAt = 0
 	m.Owner.Stream, m.Owner.Epoch, m.Mirror = r.stream, m.Owner.Epoch+ownershipEpochStep, nil
 	if m.IsTombstone() {
 		m.EndHistoryAt(m.Compacted, m.Owner.ClosedTime)
@@ -94,12 +98,7 @@ func (r *recovery) finishManifest(ctx context.Context, t *tenant) error {
 	if err := t.chain.writeRuns(ctx); err != nil {
 		return err
 	}
-	last, closedTime := m.Compacted, m.Owner.ClosedTime
-	gap := manifest.Gap{
-		Parent: last, Base: last, FromTime: closedTime + 1, Distance: manifest.RecoveryGapTxidCount,
-		Key: register.CopyKeys(catalog.ManifestKey(t.id))[0],
-	}
-	gap.Base.Txid, gap.Base.Time = last.Txid+gap.Distance, max(r.now, gap.FromTime+1, m.Horizon.Time)
+	gap := r.planGap(t)
 	isShared := canShareSnapshot(m)
 	m.AddGap(gap, 0, generation.NewID(r.now), r.now)
 	m.CurrentGeneration().IsShared = isShared
@@ -110,10 +109,24 @@ func (r *recovery) finishManifest(ctx context.Context, t *tenant) error {
 	return verify.UpdateLostRanges(ctx, r.store, m, gap.Base)
 }
 
+// planGap returns the gap that follows the truncated manifest of t.
+func (r *recovery) planGap(t *tenant) manifest.Gap {
+	m := t.next
+	gap := manifest.Gap{Parent: m.Compacted, Base: m.Compacted, FromTime: m.Owner.ClosedTime + 1, Key: getManifestKey(t.id)}
+	if history := t.getUnreachedHistory(); history != nil {
+		gap.Key, gap.FormerStreams = history.cause.Key, []chain.StreamID{r.stream}
+		gap.Base.Txid = max(gap.Base.Txid, history.lastGapTxid)
+	}
+	gap.Base.Txid += manifest.RecoveryGapTxidCount
+	gap.Base.Time, gap.Distance = max(r.now, gap.FromTime+1, m.Horizon.Time), gap.Base.Txid-t.getLastKnownTxid()
+	return gap
+}
+
 // canShareSnapshot reports whether the current generation of m is an undamaged path to its end, from which single pages can be read.
 func canShareSnapshot(m *manifest.Manifest) bool {
 	current := *m.CurrentGeneration()
-	return len(m.Damaged) == 0 && m.HasUsableSnapshot(current) && snapshot.IsIndexed(*current.Snapshot) &&
+	hasIndexedBase := m.IsShared() || m.HasUsableSnapshot(current) && snapshot.IsIndexed(*current.Snapshot)
+	return len(m.Damaged) == 0 && hasIndexedBase &&
 		current.End() == m.Compacted && compaction.HasOnlyLayers(current)
 }
 

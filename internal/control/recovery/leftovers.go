@@ -29,7 +29,7 @@ func (r *recovery) recordLeftovers(ctx context.Context) error {
 	// The record also covers what a paused mirror process uploads later.
 	mirrored := catalog.Leftovers{RecoveredAt: r.now}
 	for _, t := range r.tenants {
-		if entry, _ := r.describeTenant(t); entry.State == StateDamaged {
+		if entry, _ := r.describeTenant(t); entry.State == StateDamaged || entry.EndsBefore != "" {
 			mirrored.Tenants = append(mirrored.Tenants, t.id)
 		}
 	}

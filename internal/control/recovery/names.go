@@ -97,7 +97,7 @@ func (r *recovery) findTenantsWithoutManifest(ctx context.Context) error {
 		mutex.Lock()
 		defer mutex.Unlock()
 		if r.tenants[id] == nil {
-			r.tenants[id] = &tenant{id: id}
+			r.tenants[id] = &tenant{id: id, manifestDamage: failure.NewMissing(getManifestKey(id))}
 		}
 		r.tenants[id].name = name
 		return nil

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/semaphore"
+
 	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
@@ -35,12 +37,16 @@ type tenant struct {
 	// next is the manifest that the new cluster gets, without its gap. It is nil unless the tenant has a state.
 	next  *manifest.Manifest
 	chain *chainPlan
+	// manifestDamage is set if no copy of the manifest is valid.
+	manifestDamage *failure.Error
 }
 
 // isRecovered reports whether an earlier attempt has written the manifest.
 func (r *recovery) isRecovered(t *tenant) bool {
 	return t.original != nil && t.original.Manifest.Owner.Stream == r.stream
 }
+
+func getManifestKey(id chain.TenantID) string { return register.CopyKeys(catalog.ManifestKey(id))[0] }
 
 func (r *recovery) listTenants() []*tenant { return slices.Collect(maps.Values(r.tenants)) }
 
@@ -104,7 +110,8 @@ func (r *recovery) readTenant(ctx context.Context, t *tenant) (err error) {
 		})
 		return witness, err
 	})
-	if t.value, err = register.IgnoreLoss(register.Read(ctx, r.store, catalog.ManifestKey(t.id))); err == nil && t.value.Revision > 0 {
+	value, readErr := register.Read(ctx, r.store, catalog.ManifestKey(t.id))
+	if t.value, err = register.IgnoreLoss(value, readErr); err == nil && t.value.Revision > 0 {
 		t.original, err = catalog.DecodeManifestCopy(t.id, t.value.EncodeCopy())
 	}
 	witness, witnessErr := waitForWitness()
@@ -118,6 +125,7 @@ func (r *recovery) readTenant(ctx context.Context, t *tenant) (err error) {
 		t.original = witness
 	}
 	if t.original == nil {
+		t.manifestDamage = failure.From(objectstore.ClassifyReadError(getManifestKey(t.id), readErr))
 		return nil
 	}
 	if t.name = t.original.Manifest.Name; t.original.Manifest.GetState() != manifest.Fence {
@@ -129,7 +137,7 @@ func (r *recovery) readTenant(ctx context.Context, t *tenant) (err error) {
 // planChains plans each fork after its source, whose plan shows whether the fork's base restores.
 func (r *recovery) planChains(ctx context.Context) error {
 	remaining := slices.DeleteFunc(r.listTenants(), func(t *tenant) bool { return t.next == nil })
-	tails := restore.NewMirrorTails(r.store)
+	tails, memory := restore.NewMirrorTails(r.store), semaphore.NewWeighted(maxBufferedBytes)
 	for len(remaining) > 0 {
 		var ready, waiting []*tenant
 		for _, t := range remaining {
@@ -143,54 +151,13 @@ func (r *recovery) planChains(ctx context.Context) error {
 		if len(ready) == 0 {
 			return failure.Errorf(failure.ObjectCorrupt, "tenant %s is its own ancestor", waiting[0].id)
 		}
-		err := parallel.ForEach(ctx, ready, concurrency, func(ctx context.Context, t *tenant) error { return r.planChain(ctx, t, tails) })
+		err := parallel.ForEach(ctx, ready, concurrency, func(ctx context.Context, t *tenant) error { return r.planChain(ctx, t, tails, memory) })
 		if err != nil {
 			return err
 		}
 		remaining = waiting
 	}
 	return nil
-}
-
-// planPins gives each source the pins that its forks need, which a copy may have caught after their release.
-// It removes those of points that the source has lost.
-func (r *recovery) planPins() {
-	for _, t := range r.tenants {
-		if t.next != nil {
-			t.next.Pins = slices.DeleteFunc(t.next.Pins, func(pin manifest.Pin) bool { return pin.Txid > t.next.Compacted.Txid })
-		}
-	}
-	for _, fork := range r.tenants {
-		if fork.next == nil {
-			continue
-		}
-		parent, isDependent := fork.next.FindNeededParent()
-		if !isDependent || !r.canRestore(parent) {
-			continue
-		}
-		if source := r.tenants[parent.Tenant].next; !source.HasPin(fork.id, parent.Txid) {
-			source.Pins = append(source.Pins, manifest.Pin{
-				Fork: fork.id, Txid: parent.Txid, CreatedAt: fork.next.CreatedAt, IsForkCreated: true,
-				IsShared: fork.next.IsShared() || source.IsBeforeHistory(parent.Txid),
-			})
-		}
-	}
-}
-
-// isForkOfLostPoint reports whether m starts after the last state that its source keeps, so that it was created too late for the copy.
-func (r *recovery) isForkOfLostPoint(m *manifest.Manifest) bool {
-	origin, isFork := m.FindOrigin()
-	source := r.tenants[origin.Tenant]
-	switch {
-	case !isFork || source == nil || source.original == nil:
-		return false
-	case source.next == nil:
-		return true
-	case r.isRecovered(source):
-		gap, _ := findLastRecoveryGap(source.next)
-		return gap.ContainsTxid(origin.Txid)
-	}
-	return origin.Txid > source.next.Compacted.Txid
 }
 
 // canRestore reports whether the plan of the tenant of parent has a path to that point.
@@ -209,12 +176,18 @@ func (r *recovery) canRestore(parent manifest.Parent) bool {
 	})
 }
 
-// findLossCause returns the object that parent lacks, which is its tenant's manifest unless that lists the loss.
+// findLossCause returns the object that parent lacks, which is its tenant's manifest unless its plan shows another.
 func (r *recovery) findLossCause(parent manifest.Parent) *failure.Error {
 	if source := r.tenants[parent.Tenant]; source != nil && source.next != nil {
 		if lost, isListed := source.next.FindLostRange(parent.Txid); isListed {
 			return failure.From(lost.Err())
 		}
+		if history := source.getUnreachedHistory(); history != nil && parent.Txid > source.next.Compacted.Txid {
+			return history.cause
+		}
+		if !source.next.IsTombstone() && parent.Txid > source.next.Compacted.Txid {
+			return failure.NewMissing(source.chain.sources.findPackKey(source.next, source.next.Compacted.Txid+1))
+		}
 	}
-	return failure.NewMissing(register.CopyKeys(catalog.ManifestKey(parent.Tenant))[0])
+	return failure.NewMissing(getManifestKey(parent.Tenant))
 }

@@ -2,6 +2,7 @@
 //
 // It fences mirror processes with the cluster record, ends each tenant at its latest state that restores, and
 // gives all of them to one abandoned stream, from which the new nodes claim them as after a failover.
+// It names each unusable object that costs a tenant a point, and keeps what lies behind it for that object's return.
 // Each step can be repeated, and the record becomes active last.
 package recovery
 
@@ -12,13 +13,12 @@ import (
 	"strings"
 	"time"
 
+	"bilberry.dev/bilberry/internal/backup/mirror"
 	"bilberry.dev/bilberry/internal/base/chain"
-	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/clusterrecord"
-	"bilberry.dev/bilberry/internal/store/deletion"
 	"bilberry.dev/bilberry/internal/store/layout"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/register"
@@ -27,8 +27,7 @@ import (
 const (
 	concurrency = 256
 	// maxAttemptCount allows for the last writes of mirror processes, each of which can fail one attempt.
-	maxAttemptCount      = 8
-	listingRetryInterval = 500 * time.Millisecond
+	maxAttemptCount = 8
 )
 
 // recovery is one attempt.
@@ -70,7 +69,17 @@ func Preview(ctx context.Context, store objectstore.Store, storeURL string, deci
 }
 
 // Recover makes the bucket at storeURL a new, active cluster. It refuses the bucket that a cluster has activated.
+// If an unusable object would cost a tenant any point, it stops before the first manifest, and returns its plan with the error.
 func Recover(ctx context.Context, store objectstore.Store, storeURL string, decisions ...NameDecision) (Report, error) {
+	return runRecovery(ctx, store, storeURL, false, decisions)
+}
+
+// RecoverAcceptingLoss is Recover, and continues without the unusable objects.
+func RecoverAcceptingLoss(ctx context.Context, store objectstore.Store, storeURL string, decisions ...NameDecision) (Report, error) {
+	return runRecovery(ctx, store, storeURL, true, decisions)
+}
+
+func runRecovery(ctx context.Context, store objectstore.Store, storeURL string, acceptsLoss bool, decisions []NameDecision) (Report, error) {
 	stored, isFinished, err := readRecord(ctx, store, storeURL)
 	if err != nil || isFinished {
 		return reportFinished(ctx, store, stored.Record, err)
@@ -84,7 +93,7 @@ func Recover(ctx context.Context, store objectstore.Store, storeURL string, deci
 		}
 	}
 	guarded := objectstore.GuardWrites(store, func(ctx context.Context) error { return checkRecovering(ctx, store, stored.Record) })
-	now, err := waitForFreshListing(ctx, guarded)
+	now, err := mirror.WaitForFreshListing(ctx, guarded)
 	if err != nil {
 		return Report{}, err
 	}
@@ -92,6 +101,9 @@ func Recover(ctx context.Context, store objectstore.Store, storeURL string, deci
 	for range maxAttemptCount {
 		r = &recovery{store: guarded, stream: getRecoveryStream(stored.Record), now: now, decisions: decisions}
 		if err = r.plan(ctx); err == nil {
+			if planned := r.buildReport(clusterrecord.Record{}); !acceptsLoss && planned.CheckObjects() != nil {
+				return planned, planned.CheckObjects()
+			}
 			err = r.commit(ctx)
 		}
 		if !errors.Is(err, register.ErrConflict) {
@@ -137,25 +149,4 @@ func checkRecovering(ctx context.Context, store objectstore.Store, expected clus
 		return failure.Errorf(failure.Conflict, "another process has changed the cluster record, whose state is %s", stored.State)
 	}
 	return err
-}
-
-// waitForFreshListing returns once a listing shows an object that follows the fence of mirror processes, so that
-// it also shows what they have written. The result is a time of the store that follows the write of that object.
-func waitForFreshListing(ctx context.Context, store objectstore.Store) (chain.Time, error) {
-	key := layout.Probe.FormatKey(chain.NewTenantID())
-	if _, err := store.Put(ctx, key, []byte(key), objectstore.PutOptions{}); err != nil {
-		return 0, err
-	}
-	for {
-		for object, err := range store.List(ctx, key, "") {
-			if err != nil {
-				return 0, err
-			}
-			// The store's times are truncated to seconds.
-			return chain.TimeOf(object.LastModified.Add(time.Second)), deletion.DeleteDisposable(ctx, store, key)
-		}
-		if !contextutil.Sleep(ctx, listingRetryInterval) {
-			return 0, ctx.Err()
-		}
-	}
 }

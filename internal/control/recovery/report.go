@@ -8,6 +8,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/clusterrecord"
 	"bilberry.dev/bilberry/internal/store/objectstore"
@@ -40,8 +41,21 @@ type TenantReport struct {
 	CompleteThrough time.Time `json:"complete_through,omitzero"`
 	// Lost has the ranges before LastTxid that do not restore.
 	Lost []adminapi.Range `json:"lost,omitempty"`
-	// Branches has the mirror's branches, which the new cluster keeps until they expire.
+	// EndsBefore, if not empty, is the key of the unusable object that follows LastTxid.
+	// LastKnownTxid is then the last txid that the store has a record of.
+	EndsBefore    string     `json:"ends_before,omitempty"`
+	LastKnownTxid chain.Txid `json:"last_known_txid,omitempty"`
+	// Branches has the mirror's branches, and the former manifest if EndsBefore is set, which the new cluster keeps until they expire.
 	Branches []uint64 `json:"branches,omitempty"`
+}
+
+// UnusableObject is a missing, corrupt or unreadable object that costs a tenant points.
+type UnusableObject struct {
+	TenantName string         `json:"tenant"`
+	Tenant     chain.TenantID `json:"tenant_id"`
+	Key        string         `json:"key"`
+	Code       failure.Code   `json:"code"`
+	Message    string         `json:"message"`
 }
 
 // Report is the result of a recovery. ClusterID is empty in a preview of one.
@@ -51,6 +65,19 @@ type Report struct {
 	WasFinished bool `json:"already_recovered"`
 	// Tenants is ordered by name, and omits expired tenants.
 	Tenants []TenantReport `json:"tenants"`
+	// UnusableObjects is ordered by tenant name and key. It omits older losses that the original had recorded.
+	UnusableObjects []UnusableObject `json:"unusable_objects,omitempty"`
+}
+
+// CheckObjects returns damage if r has UnusableObjects.
+func (r Report) CheckObjects() error {
+	if len(r.UnusableObjects) == 0 {
+		return nil
+	}
+	first := r.UnusableObjects[0]
+	return failure.Errorf(first.Code, "unusable objects would cost tenants commits; the report lists %d, the first of tenant %q (%s): %s; "+
+		"put them back and repeat the command, or add --accept-loss", len(r.UnusableObjects), first.TenantName, first.Tenant, first.Message).
+		WithKey(first.Key)
 }
 
 // reportFinished reads the gaps of the recovery that has activated record, unless readErr is set.
@@ -63,7 +90,7 @@ func reportFinished(ctx context.Context, store objectstore.Store, record cluster
 		return Report{}, err
 	}
 	report := r.buildReport(record)
-	report.WasFinished = true
+	report.WasFinished, report.UnusableObjects = true, nil
 	return report, nil
 }
 
@@ -73,11 +100,27 @@ func (r *recovery) buildReport(record clusterrecord.Record) Report {
 		if entry, isReported := r.describeTenant(t); isReported {
 			report.Tenants = append(report.Tenants, entry)
 		}
+		for _, damage := range t.listUnusableObjects() {
+			report.UnusableObjects = append(report.UnusableObjects, UnusableObject{t.name, t.id, r.store.BucketKey(damage.Key), damage.Code, damage.Error()})
+		}
 	}
+	slices.SortFunc(report.UnusableObjects, func(a, b UnusableObject) int {
+		return cmp.Or(cmp.Compare(a.TenantName, b.TenantName), cmp.Compare(a.Key, b.Key))
+	})
 	slices.SortFunc(report.Tenants, func(a, b TenantReport) int {
 		return cmp.Or(cmp.Compare(a.Name, b.Name), a.LastTime.Compare(b.LastTime), cmp.Compare(a.ID.String(), b.ID.String()))
 	})
 	return report
+}
+
+func (t *tenant) listUnusableObjects() []*failure.Error {
+	switch {
+	case t.manifestDamage != nil:
+		return []*failure.Error{t.manifestDamage}
+	case t.chain != nil && len(t.chain.unusable) > 0:
+		return slices.Concat(t.chain.unusable, t.chain.replacedArchives)
+	}
+	return nil
 }
 
 func (r *recovery) describeTenant(t *tenant) (entry TenantReport, isReported bool) {
@@ -89,7 +132,7 @@ func (r *recovery) describeTenant(t *tenant) (entry TenantReport, isReported boo
 	if m.IsTombstone() {
 		return entry, false
 	}
-	for _, branch := range t.original.Manifest.ListBranches() {
+	for _, branch := range m.Branches {
 		entry.Branches = append(entry.Branches, branch.Revision)
 	}
 	if entry.State = StateLive; m.IsDeleted() {
@@ -99,15 +142,14 @@ func (r *recovery) describeTenant(t *tenant) (entry TenantReport, isReported boo
 		entry.State = StateDamaged
 		return entry, true
 	}
-	last, closedTime := m.Compacted, m.Owner.ClosedTime
 	// Without a plan, the cluster has run since its recovery.
-	if t.chain == nil || m.Owner.Stream == r.stream {
-		gap, hasGap := findLastRecoveryGap(m)
-		if !hasGap {
-			return entry, false
-		}
-		last, closedTime = gap.Parent, gap.FromTime-1
+	gap, hasGap := findLastRecoveryGap(m)
+	if t.chain != nil && m.Owner.Stream != r.stream {
+		gap = r.planGap(t)
+	} else if !hasGap {
+		return entry, false
 	}
+	last, closedTime := gap.Parent, gap.FromTime-1
 	for _, lost := range m.Lost {
 		if lost.ToTxid < last.Txid {
 			entry.Lost = append(entry.Lost, adminapi.NewRanges([]chain.Range{lost.Range})...)
@@ -120,7 +162,9 @@ func (r *recovery) describeTenant(t *tenant) (entry TenantReport, isReported boo
 		closedTime = min(closedTime, m.FindSourceClosedTime(last))
 	}
 	entry.LastTxid, entry.LastTime, entry.CompleteThrough = last.Txid, last.Time.AsTime(), closedTime.AsTime()
-	entry.ContinuedTxid = last.Txid + manifest.RecoveryGapTxidCount
+	if entry.ContinuedTxid = gap.Base.Txid; gap.IsBehindUnusableObject() {
+		entry.EndsBefore, entry.LastKnownTxid = r.store.BucketKey(gap.Key), gap.Base.Txid-gap.Distance
+	}
 	return entry, true
 }
 

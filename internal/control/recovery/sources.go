@@ -68,6 +68,24 @@ func (s transactionSources) findPackKey(m *manifest.Manifest, txid chain.Txid) s
 	return pack.KeyPrefix(owner.Stream)
 }
 
+// findDamageAfter returns why no run continues end, or nil if the sources have no record of a later transaction of m.
+func (s transactionSources) findDamageAfter(ctx context.Context, m *manifest.Manifest, end chain.Position) (*failure.Error, error) {
+	isLater := func(piece stream.Piece) bool { return piece.LastTxid > end.Txid }
+	index := slices.IndexFunc(s.pieces, isLater)
+	switch {
+	case index < 0 && !slices.ContainsFunc(s.missing, isLater):
+		return nil, nil
+	case index < 0 || s.pieces[index].FirstTxid > end.Txid+1:
+		return failure.NewMissing(s.findPackKey(m, end.Txid+1)), nil
+	}
+	reader := s.newPieceReader(run{previous: end, pieces: s.pieces[index : index+1]})
+	_, err := verify.ReadToEnd(reader.ReadRecords(ctx, end.Txid, end.Txid+1))
+	if failure.IsDamage(err) {
+		return failure.From(err), nil
+	}
+	return nil, cmp.Or(err, error(failure.Errorf(failure.Unavailable, "txid %d was unreadable a moment ago, and is readable now", end.Txid+1)))
+}
+
 // findLongestRun reads the candidates that continue previous, up to limit. The result ends at previous if none is intact.
 func (s transactionSources) findLongestRun(ctx context.Context, previous chain.Position, limit chain.Txid) (run, error) {
 	longest := run{previous: previous, last: previous}

@@ -57,7 +57,15 @@ func newRevocationLeases() *revocationLeases {
 
 // UpdateTokens commits a change of the tenant's revocations, and returns once it applies on every node.
 func (t *Tenant) UpdateTokens(ctx context.Context, update func(*manifest.Tokens) error) error {
-	err := t.confirmChange(ctx, t.getBackup().Update(ctx, func(next *manifest.Manifest) error { return update(&next.Tokens) }))
+	err := t.confirmChange(ctx, t.getBackup().Update(ctx, func(next *manifest.Manifest) error {
+		previousEpoch := next.Tokens.Epoch
+		err := update(&next.Tokens)
+		if next.Tokens.Epoch > previousEpoch {
+			// `cluster recover` raises the ownership epoch above every token epoch that its mirror may have missed.
+			next.Tokens.Epoch = max(next.Tokens.Epoch, next.Owner.Epoch)
+		}
+		return err
+	}))
 	if err == nil && !contextutil.Sleep(ctx, revocationDelay) {
 		return ctx.Err()
 	}

@@ -59,7 +59,11 @@ func (g Generation) IsForkBase(owner chain.TenantID) bool {
 }
 
 // IsShared reports whether the tenant is a fork that stores only what it has changed.
-func (m *Manifest) IsShared() bool { return len(m.Generations) == 1 && m.Generations[0].IsShared }
+// It has a further generation for each `cluster recover`.
+func (m *Manifest) IsShared() bool {
+	return len(m.Generations) > 0 && m.Generations[0].IsShared &&
+		!slices.ContainsFunc(m.Generations[1:], func(g Generation) bool { return !g.IsShared })
+}
 
 // DependsOnSource reports whether the tenant is a fork whose base is shared, or whose
 // own snapshot is pending, or was cancelled and has no replacement yet.
@@ -101,7 +105,13 @@ func (m *Manifest) CanStartSharing() bool {
 }
 
 // StopSharing makes the snapshot of a shared base pending, after which the fork becomes independent.
+// The current generation may go on sharing the snapshot of its predecessor.
 func (m *Manifest) StopSharing() {
+	if m.IsShared() {
+		for index := range len(m.Generations) - 1 {
+			m.Generations[index].IsShared = false
+		}
+	}
 	if len(m.Generations) > 0 {
 		m.Generations[0].IsShared = false
 	}

@@ -31,7 +31,8 @@ type Gap struct {
 	FromTime chain.Time `json:"from_time"`
 	// Generation is the one that holds Parent.
 	Generation string `json:"generation"`
-	// Key is the first pack that the lost log lacks, or the manifest's own key after `cluster recover`.
+	// Key is the first pack that the lost log lacks. After `cluster recover` it is the unusable object
+	// before which the tenant ends, or else the manifest's own key.
 	Key string `json:"key"`
 	// Distance, if not zero, replaces GapTxidCount. Only `cluster recover` sets it.
 	Distance chain.Txid `json:"distance,omitempty"`
@@ -39,6 +40,7 @@ type Gap struct {
 	// They restore, but Base does not follow from them.
 	Recovered chain.Position `json:"recovered,omitzero"`
 	// FormerStreams, besides the stream of Key, have packs with the published transactions after Parent.
+	// After `cluster recover` it has only the recovery's stream, whose mirror index locates them.
 	FormerStreams []chain.StreamID `json:"former_streams,omitempty"`
 	// ClosedTime is that of the last of those transactions.
 	ClosedTime chain.Time `json:"closed_time,omitzero"`
@@ -70,6 +72,9 @@ func (g *Gap) RecordPublication(m *Manifest, head Head) {
 
 // ContainsTxid reports whether txid is retired.
 func (g Gap) ContainsTxid(txid chain.Txid) bool { return g.Parent.Txid < txid && txid < g.Base.Txid }
+
+// IsBehindUnusableObject reports whether `cluster recover` has ended the tenant before the object at Key.
+func (g Gap) IsBehindUnusableObject() bool { return g.Distance != 0 && len(g.FormerStreams) > 0 }
 
 // GetLastRestorable returns the last position before the gap's lost txids.
 func (g Gap) GetLastRestorable() chain.Position { return cmp.Or(g.Recovered, g.Parent) }
@@ -104,7 +109,9 @@ func (g Gap) ToLostRange() LostRange {
 // Err returns the error that a restore of a point in the gap reports.
 func (g Gap) Err() error {
 	lost, cause := g.ToLostRange(), "the loss of the log from pack "+g.Key+" on was accepted"
-	if g.Distance != 0 {
+	if _, isIncomplete := g.FindUnrecoveredRange(); isIncomplete && g.IsBehindUnusableObject() {
+		cause = "the cluster was recovered while " + g.Key + " was missing, corrupt or unreadable; put it back, and verify the tenant"
+	} else if g.Distance != 0 {
 		cause = "the cluster was recovered from a mirror or copy that lacks them"
 	}
 	return failure.Errorf(lost.Code, "txids %d to %d of generation %s, and the times from %s to %s, are lost: "+

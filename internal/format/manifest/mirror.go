@@ -66,20 +66,23 @@ func (m *Manifest) CopyRestrictions(later *Manifest) {
 		m.Source = later.Source
 	}
 	if m.Tokens = later.Tokens; later.IsDeleted() && !m.IsDeleted() {
+		// A tombstone may not state that the tenant has held its name, which a live one without PendingName does.
+		m.HasHeldName = later.HasHeldName || later.IsTombstone() && m.PendingName == nil
 		m.DeletedAt, m.PendingName, m.Retention = later.DeletedAt, later.PendingName, later.Retention
-		m.HasHeldName, m.IsCreationAborted = later.HasHeldName, later.IsCreationAborted
+		m.IsCreationAborted = later.IsCreationAborted
 	}
 }
 
 // GetReplayedGeneration returns the current generation. One that shares the snapshot of
 // its predecessor is joined with that, so that the result has all that its end replays.
 func (m *Manifest) GetReplayedGeneration() Generation {
-	count := len(m.Generations)
-	if count < 2 || !m.Generations[count-1].IsShared {
-		return m.Generations[count-1]
+	index := len(m.Generations) - 1
+	joined := m.Generations[index]
+	for ; index > 0 && joined.IsShared; index-- {
+		laterSegments := joined.Segments
+		joined = m.Generations[index-1]
+		joined.Segments = slices.Concat(joined.Segments, laterSegments)
 	}
-	joined := m.Generations[count-2]
-	joined.Segments = slices.Concat(joined.Segments, m.Generations[count-1].Segments)
 	return joined
 }
 

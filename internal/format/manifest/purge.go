@@ -17,7 +17,7 @@ func (m *Manifest) MarkPurged(head chain.Position, now chain.Time) {
 	purged := Manifest{
 		Tenant: m.Tenant, Name: m.Name, PageSize: m.PageSize, CreatedAt: m.CreatedAt, DeletedAt: m.DeletedAt, ExpiredAt: now, PurgedAt: now,
 		Owner: m.Owner, Writer: m.Writer, IsWitnessed: m.IsWitnessed, Compacted: head, Tokens: m.Tokens, Retention: m.Retention,
-		Garbage: m.Garbage,
+		Garbage: m.Garbage, HasHeldName: m.HasHeldName, IsCreationAborted: m.IsCreationAborted,
 	}
 	if generations := slices.Concat(m.Held, m.Recovered, m.Generations); len(generations) > 0 {
 		purged.AddGarbage(Garbage{Generations: generations, Archives: m.Archives}, now)

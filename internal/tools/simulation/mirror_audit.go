@@ -89,7 +89,7 @@ func (m *mirrorRun) checkRecovery(store, before objectstore.Store) {
 			heads[last.Status.ID] = txid
 		}
 	}
-	report, err := recovery.Recover(m.lifetime, store, recoveredURL)
+	report, err := recovery.RecoverAcceptingLoss(m.lifetime, store, recoveredURL)
 	if err != nil {
 		m.recorder.reportViolation("recovery_failed", "%v", err)
 		return
