@@ -3,6 +3,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -67,6 +68,8 @@ type Node interface {
 	OpenStore(ctx context.Context) (objectstore.Store, error)
 	// MayStoreRecords reports whether every node reads format 5. Until then records stay in the spool.
 	MayStoreRecords() bool
+	// GetStoreRefusal returns nil unless the node has seen that its bucket is not active. Records then stay in the spool.
+	GetStoreRefusal() error
 	// ListLogReplicas returns the nodes that copy this node's log, those that keep up first.
 	ListLogReplicas() []string
 	// FindCutoff is a clock.CutoffFinder.
@@ -226,10 +229,11 @@ func (l *Log) openStore(ctx context.Context) (auditstore.Store, error) {
 
 func (l *Log) uploadLines(ctx context.Context, lines [][]byte) error {
 	store, err := l.openStore(ctx)
-	if err != nil {
-		return err
+	if err = cmp.Or(err, l.Node.GetStoreRefusal()); err == nil {
+		err = auditstore.Upload(ctx, store, lines, l.Retention)
 	}
-	return auditstore.Upload(ctx, store, lines, l.Retention)
+	// The last copy of a move may precede an upload that ends after the node has seen the freeze.
+	return cmp.Or(err, l.Node.GetStoreRefusal())
 }
 
 // appendToLocalFile serves the programs that ship audit.log. It opens the file for each record, so the file

@@ -29,6 +29,7 @@ type fakeNode struct {
 	directory                string
 	store                    objectstore.Store
 	isStoreDown, isUpgrading atomic.Bool
+	isFrozen                 atomic.Bool
 }
 
 func newFakeNode(t *testing.T) *fakeNode {
@@ -40,6 +41,13 @@ func (n *fakeNode) OpenStore(context.Context) (objectstore.Store, error) {
 		return nil, failure.Errorf(failure.Unavailable, "the store is down")
 	}
 	return n.store, nil
+}
+
+func (n *fakeNode) GetStoreRefusal() error {
+	if n.isFrozen.Load() {
+		return failure.Errorf(failure.Conflict, "the bucket is frozen")
+	}
+	return nil
 }
 
 func (n *fakeNode) MayStoreRecords() bool               { return !n.isUpgrading.Load() }

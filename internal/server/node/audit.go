@@ -13,6 +13,8 @@ func (b backend) MayStoreRecords() bool {
 	return b.membership.FormatGate.Allows(formatgate.RecordFormat)
 }
 
+func (b backend) GetStoreRefusal() error { return b.record.GetRefusal() }
+
 func (b backend) ListLogReplicas() []string {
 	current := b.current.Load()
 	if current == nil {

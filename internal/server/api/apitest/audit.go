@@ -16,6 +16,9 @@ func (n *Node) ListLogReplicas() []string { return nil }
 
 func (n *Node) MayStoreRecords() bool { return true }
 
+// GetStoreRefusal implements audit.Node.
+func (n *Node) GetStoreRefusal() error { return nil }
+
 func (n *Node) FindCutoff(age time.Duration) chain.Time { return chain.TimeOf(time.Now().Add(-age)) }
 
 func (n *Node) CreateStaffToken(name string, role adminapi.Role) adminapi.StaffToken {
