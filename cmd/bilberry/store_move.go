@@ -39,8 +39,8 @@ func newStorePromoteCommand() *cobra.Command {
 		Short: "Move the cluster to another bucket without loss",
 		Long: `Move the cluster to another bucket without loss. The target is empty, or a mirror of the source.
 
-The command copies what exists, freezes the source so that the nodes seal their streams and
-stop serving, copies the rest, retires the source and activates the target. The nodes then exit.
+The command copies what exists, reads that copy, freezes the source so that the nodes seal their
+streams and stop serving, copies the rest, retires the source and activates the target. The nodes then exit.
 Start them with the target as store_url, on their existing disks.
 
 A failure before the source is retired makes it active again. If the command is killed,
@@ -53,7 +53,7 @@ repeat it, or run it with --abort.
 		RunE: func(command *cobra.Command, _ []string) error { return flags.runPromotion(command) },
 	}
 	command.Flags().BoolVar(&flags.isForced, "force", false, "confirm that the nodes stop until they have the new store_url")
-	command.Flags().BoolVar(&flags.isDryRun, "dry-run", false, "check the cluster records of both buckets, and change nothing")
+	command.Flags().BoolVar(&flags.isDryRun, "dry-run", false, "check the cluster records of both buckets and the objects of the target, and change nothing")
 	command.Flags().BoolVar(&flags.isAbort, "abort", false, "make a frozen source active again")
 	command.Flags().DurationVar(&flags.stopTimeout, "stop-timeout", defaultStopTimeout, "how long the nodes have to seal their streams")
 	setFlagCompletions(command, "stop-timeout")
@@ -95,9 +95,23 @@ func (f promoteFlags) runPromotion(command *cobra.Command) error {
 		return err
 	}
 	if f.isDryRun {
-		return printResult(command, report, "Cluster %s, with %s, would move to %s.\n", report.ClusterID, formatCount(len(report.Nodes), "node"), target.URL)
+		return errors.Join(printResult(command, report, "%sCluster %s, with %s, would move to %s.\n",
+			formatDamagedObjects(report), report.ClusterID, formatCount(len(report.Nodes), "node"), target.URL), report.CheckObjects())
 	}
-	return printResult(command, report, "Cluster %s has moved. Start every node with this store_url:\n%s\n", report.ClusterID, target.URL)
+	return printResult(command, report, "%sCluster %s has moved. Start every node with this store_url:\n%s\n",
+		formatDamagedObjects(report), report.ClusterID, target.URL)
+}
+
+func formatDamagedObjects(report storemove.PromotionReport) string {
+	var rows [][]string
+	for _, object := range report.DamagedObjects {
+		outcome := "neither bucket has an intact copy"
+		if object.IsRepaired {
+			outcome = "the move takes the source's copy"
+		}
+		rows = append(rows, []string{object.Key, string(object.Code), outcome})
+	}
+	return formatTable(rows)
 }
 
 func newStoreAddURLCommand() *cobra.Command {

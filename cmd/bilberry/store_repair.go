@@ -102,16 +102,8 @@ func printRepairReport(command *cobra.Command, report mirror.RepairReport) error
 }
 
 func findRepairFailure(report mirror.RepairReport) error {
-	for _, tenant := range report.Tenants {
-		if tenant.Error != "" {
-			return failure.Errorf(
-				failure.Unavailable,
-				"tenant %q (%s) was not checked: %s",
-				tenant.Name,
-				tenant.ID,
-				tenant.Error,
-			)
-		}
+	if err := report.CheckTenants(); err != nil {
+		return err
 	}
 	if _, count := report.CountObjects(); count > 0 {
 		return failure.Errorf(

@@ -71,7 +71,7 @@ func (r Repair) repairLogs(ctx context.Context, isSameCluster bool, report *Repa
 		report.CopiedObjectCount += result.CopiedObjectCount
 		report.CopiedBytes += result.CopiedBytes
 		for _, finding := range result.Findings {
-			report.LogObjects = append(report.LogObjects, ObjectRepair{r.Store.BucketKey(finding.Key), finding.Code, finding.IsRepaired})
+			report.LogObjects = append(report.LogObjects, ObjectRepair{Key: r.Store.BucketKey(finding.Key), Code: finding.Code, IsRepaired: finding.IsRepaired})
 		}
 	}
 	return nil

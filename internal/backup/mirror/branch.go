@@ -55,13 +55,15 @@ func (s *tenantSync) copyBranch(ctx context.Context, branch manifest.Branch) err
 	return s.copier.putObject(ctx, catalog.BranchKey(s.id, branch.Revision), former.EncodeCopy(), "")
 }
 
-// keepFormerHistory gives next the branches that have not expired. The stored
-// manifest becomes one, unless next has each of its points that has not expired.
-func (s *tenantSync) keepFormerHistory(ctx context.Context, next *manifest.Manifest) error {
+// keepFormerHistory returns the unexpired branches of the stored manifest that next lacks. That manifest becomes a further one,
+// unless next has each of its points that has not expired, and hasTail confirms those of its tail that next does not span.
+func (s *tenantSync) keepFormerHistory(
+	ctx context.Context, next *manifest.Manifest, hasTail func(stream.Tail) bool,
+) ([]manifest.Branch, error) {
 	if !s.stored.hasState() || next.IsTombstone() {
-		return nil
+		return nil, nil
 	}
-	next.Mirror.Branches = slices.DeleteFunc(slices.Clone(s.stored.listBranches()), func(branch manifest.Branch) bool {
+	branches := slices.DeleteFunc(slices.Clone(s.stored.listBranches()), func(branch manifest.Branch) bool {
 		return branch.HasExpired(next) || slices.Contains(next.Branches, branch)
 	})
 	tails := s.getTails()
@@ -70,21 +72,21 @@ func (s *tenantSync) keepFormerHistory(ctx context.Context, next *manifest.Manif
 	}
 	tail, err := tails.ReadTail(ctx, s.stored.Manifest)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if isContinued, err := s.continuesStoredHistory(ctx, next, &tail); err != nil || isContinued {
-		return err
+	if isContinued, err := s.continuesStoredHistory(ctx, next, &tail); err != nil || isContinued && (s.stored.IsTombstone() || hasTail(tail)) {
+		return branches, err
 	}
 	former, err := s.compactTail(ctx, tail)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	value := s.stored.value
 	if value.Data, err = manifest.Encode(former); err != nil {
-		return err
+		return nil, err
 	}
-	next.Mirror.Branches = append(next.Mirror.Branches, manifest.Branch{Revision: value.Revision, Last: former.Compacted})
-	return s.copier.putObject(ctx, catalog.BranchKey(s.id, value.Revision), value.EncodeCopy(), "")
+	branches = append(branches, manifest.Branch{Revision: value.Revision, Last: former.Compacted})
+	return branches, s.copier.putObject(ctx, catalog.BranchKey(s.id, value.Revision), value.EncodeCopy(), "")
 }
 
 // compactTail returns the stored manifest with the readable part of tail in segments, since the streams will drop its pieces.

@@ -33,6 +33,8 @@ type tenantStatus struct {
 	garbageDueAt time.Time
 	attemptedAt  time.Time
 	isRunning    bool
+	// isManifestAbsent is set while the source has no manifest, and so no change that the target could lack.
+	isManifestAbsent bool
 	// scrub is nil until the target has a state of the tenant.
 	scrub *manifest.MirrorScrub
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/parallel"
@@ -23,75 +24,57 @@ import (
 	"bilberry.dev/bilberry/internal/store/register"
 )
 
-// CopyExact gives target, whose cluster record is that of a mirror of source, every object of source that
-// layout copies. No node may write to source. It can be repeated, and uploads no immutable object that target has.
+// CopyExact gives target, whose cluster record is that of a mirror of source, every object of source that layout
+// copies. No node may write to source. It can be repeated, and uploads no immutable object that target has.
+// It trusts the objects that the manifests of target reference, which VerifyTarget has read.
 // Each manifest gets a later revision, which fails the swaps that a paused mirror process has prepared.
-func CopyExact(ctx context.Context, source, target objectstore.Store) (CopyReport, error) {
+// It returns, by key, the objects of which neither store has an intact copy.
+func CopyExact(ctx context.Context, source, target objectstore.Store) ([]ObjectRepair, error) {
 	record, err := clusterrecord.Read(ctx, source)
 	if err != nil {
-		return CopyReport{}, fmt.Errorf("source: %w", err)
+		return nil, fmt.Errorf("source: %w", err)
 	}
 	guarded := objectstore.GuardWrites(target, func(ctx context.Context) error { return checkTarget(ctx, target, record.Record) })
 	if err := guarded.CheckWritable(ctx); err != nil {
-		return CopyReport{}, err
+		return nil, err
 	}
 	if err := checkRequirements(ctx, target); err != nil {
-		return CopyReport{}, err
+		return nil, err
 	}
-	exact := exactCopy{copier: newCopier(source, guarded)}
-	waitForTarget := parallel.Start(func() (map[string]objectstore.ObjectInfo, error) { return listCopiedObjects(ctx, target) })
+	exact := &exactCopy{copier: newCopier(source, guarded), damagedKeys: keySet{}}
+	exact.mirror = &Mirror{source: source, target: guarded, record: record.Record, copier: exact.copier, tails: restore.NewMirrorTails(target)}
+	waitForTarget := parallel.Start(func() (*inventory, error) { return takeInventory(ctx, target, nil) })
 	if exact.inventory, err = takeInventory(ctx, source, record.Nodes); err != nil {
-		return CopyReport{}, fmt.Errorf("source: %w", err)
+		return nil, fmt.Errorf("source: %w", err)
 	}
-	if exact.existing, err = waitForTarget(); err != nil {
-		return CopyReport{}, fmt.Errorf("target: %w", err)
+	if exact.existing, err = waitForTarget(); err == nil {
+		exact.isTargetValidating, err = target.CheckChecksums(ctx)
 	}
-	if exact.isConfirmed, err = findConfirmedObjects(ctx, target); err != nil {
-		return CopyReport{}, fmt.Errorf("target: %w", err)
+	if err != nil {
+		return nil, fmt.Errorf("target: %w", err)
 	}
 	for _, phase := range layout.CopyPhases {
 		if err := exact.copyPhase(ctx, phase); err != nil {
-			return exact.getReport(), err
+			return nil, err
 		}
 	}
-	return exact.getReport(), exact.deleteMirroredStreams(ctx)
-}
-
-// findConfirmedObjects tells which data objects of target are intact if they have their source's size. A store that
-// does not validate checksums may hold a corrupted upload whose writer ended before it read that back.
-// There, only a reference proves the confirmation.
-func findConfirmedObjects(ctx context.Context, target objectstore.Store) (func(key string) bool, error) {
-	if isValidated, err := target.CheckChecksums(ctx); err != nil || isValidated {
-		return func(string) bool { return true }, err
-	}
-	referenced, err := takeInventory(ctx, target, nil)
-	return func(key string) bool { return referenced.objects[key].Checksum != chain.Checksum{} }, err
-}
-
-// deleteMirroredStreams keeps them all if the source has lost a tenant, whose mirrored manifest stays.
-func (c exactCopy) deleteMirroredStreams(ctx context.Context) error {
-	for key := range c.existing {
-		if layout.Manifest.Matches(key) && c.manifestsByKey[key] == nil {
-			return nil
-		}
-	}
-	replaced, err := garbage.ProveMirroredStreamsReplaced(ctx, c.target, clusterrecord.StateMirror)
-	if err != nil {
-		return err
-	}
-	return deletion.Delete(ctx, c.target, replaced)
+	return SortFindings(exact.lostObjects), nil
 }
 
 type exactCopy struct {
 	*copier
 	*inventory
-	// existing is the listing of the target.
-	existing    map[string]objectstore.ObjectInfo
-	isConfirmed func(key string) bool
+	mirror *Mirror
+	// existing is the inventory of the target.
+	existing           *inventory
+	isTargetValidating bool
+	// damagedKeys and lostObjects have the data objects without an intact copy. They need the mutex during layout.CopyData.
+	damagedKeys keySet
+	lostObjects []ObjectRepair
 }
 
-func (c exactCopy) copyPhase(ctx context.Context, phase layout.CopyOrder) error {
-	keys := slices.AppendSeq(slices.Collect(maps.Keys(c.objects)), maps.Keys(c.existing))
+func (c *exactCopy) copyPhase(ctx context.Context, phase layout.CopyOrder) error {
+	keys := slices.AppendSeq(slices.Collect(maps.Keys(c.objects)), maps.Keys(c.existing.listed))
 	slices.Sort(keys)
 	keys = slices.DeleteFunc(slices.Compact(keys), func(key string) bool {
 		kind, isKnown := layout.ClassifyKey(key)
@@ -106,25 +89,23 @@ func (c exactCopy) copyPhase(ctx context.Context, phase layout.CopyOrder) error 
 	})
 }
 
-func (c exactCopy) copyKey(ctx context.Context, key string) error {
-	kind, _ := layout.ClassifyKey(key)
-	existing, isInTarget := c.existing[key]
-	ref, isInSource := c.objects[key]
+func (c *exactCopy) copyKey(ctx context.Context, key string) error {
 	if current := c.manifestsByKey[key]; current != nil {
 		if key != register.CopyKeys(catalog.ManifestKey(current.Manifest.Tenant))[0] {
 			return nil
 		}
 		return c.copyManifest(ctx, current)
 	}
-	isData := kind.CopyOrder == layout.CopyData
-	if isInTarget && isData && (!isInSource || existing.Size == ref.Size && c.isConfirmed(key)) {
-		return nil
+	kind, _ := layout.ClassifyKey(key)
+	if kind.CopyOrder == layout.CopyData {
+		return c.copyData(ctx, key, kind)
 	}
-	object, err := objectstore.GetValidated(ctx, c.source, key, func(data []byte) error { return checkContent(ref, kind, data) })
-	switch {
-	case failure.CodeOf(err) == failure.ObjectMissing:
-		// The mirror of a tenant that the source has lost stays restorable by its id, but keeps no name.
-		if !isInTarget {
+	if c.existing.manifestsByKey[key] != nil {
+		return nil // The mirror of a tenant that the source has lost stays restorable by its id, but keeps no name.
+	}
+	object, err := objectstore.GetValidated(ctx, c.source, key, func(data []byte) error { return checkContent(c.objects[key], kind, data) })
+	if failure.CodeOf(err) == failure.ObjectMissing {
+		if _, isInTarget := c.existing.listed[key]; !isInTarget {
 			return nil
 		}
 		absent, err := garbage.ProveAbsentInSource(ctx, c.target, key, err)
@@ -132,17 +113,60 @@ func (c exactCopy) copyKey(ctx context.Context, key string) error {
 			return err
 		}
 		return deletion.Delete(ctx, c.target, absent)
-	case failure.CodeOf(err) == failure.ObjectCorrupt && isInTarget && isData && ref.Checksum != chain.Checksum{}:
-		return nil // The mirror has checked its copy.
-	case err != nil && failure.CodeOf(err) != failure.ObjectCorrupt:
+	} else if err != nil && failure.CodeOf(err) != failure.ObjectCorrupt {
 		return fmt.Errorf("source: %w", err)
 	}
-	if isInTarget && existing.Size == int64(len(object.Data)) {
-		if stored, err := c.target.Get(ctx, key); err == nil && bytes.Equal(stored.Data, object.Data) {
+	return c.putIfDifferent(ctx, key, object.Data)
+}
+
+// copyData copies a corrupt object as it is unless the target has an intact one, since a repair may use its other blocks.
+func (c *exactCopy) copyData(ctx context.Context, key string, kind *layout.Kind) error {
+	existing, isInTarget := c.existing.listed[key]
+	ref, isInSource := c.objects[key]
+	// The others are logs, which VerifyTarget has read, and objects that nothing references.
+	hasChecksum := ref.Checksum != chain.Checksum{} || kind == layout.Pack
+	// A store that does not validate checksums may hold a corrupted upload whose writer ended before it read that back.
+	isConfirmed := c.existing.isReferenced[key] || !hasChecksum && c.isTargetValidating
+	if !isInSource || isInTarget && existing.Size == ref.Size && isConfirmed {
+		return nil
+	}
+	validate := func(data []byte) error { return checkContent(ref, kind, data) }
+	object, sourceErr := objectstore.GetValidated(ctx, c.source, key, validate)
+	damage := objectstore.ClassifyReadError(key, sourceErr)
+	switch {
+	case sourceErr == nil || !hasChecksum && failure.CodeOf(sourceErr) == failure.ObjectCorrupt:
+		return c.putIfDifferent(ctx, key, object.Data)
+	case !failure.IsDamage(damage):
+		return fmt.Errorf("source: %w", sourceErr)
+	}
+	if _, err := objectstore.GetValidated(ctx, c.target, key, validate); !failure.IsDamage(objectstore.ClassifyReadError(key, err)) {
+		return err
+	}
+	isUnreadable := errors.Is(sourceErr, objectstore.ErrUnreadable)
+	isNeeded := c.isReferenced[key] || c.hasPiece[key] || kind.AllowsDeletion(layout.DeleteMergedOrExpired)
+	if isUnreadable && isNeeded && !c.isMarked[key] {
+		return fmt.Errorf("source: %w; repeat the command, or have `bilberry verify` repair the object or list it as lost", sourceErr)
+	}
+	if isNeeded || isUnreadable {
+		c.mutex.Lock()
+		c.damagedKeys[key] = true
+		c.lostObjects = append(c.lostObjects, ObjectRepair{Key: c.source.BucketKey(key), Code: failure.CodeOf(damage), IsMarked: c.isMarked[key]})
+		c.mutex.Unlock()
+	}
+	if failure.CodeOf(sourceErr) != failure.ObjectCorrupt {
+		return nil
+	}
+	return c.putIfDifferent(ctx, key, object.Data)
+}
+
+func (c *exactCopy) putIfDifferent(ctx context.Context, key string, data []byte) error {
+	existing, isInTarget := c.existing.listed[key]
+	if isInTarget && existing.Size == int64(len(data)) {
+		if stored, err := c.target.Get(ctx, key); err == nil && bytes.Equal(stored.Data, data) {
 			return nil
 		}
 	}
-	return c.putObject(ctx, key, object.Data, existing.ETag)
+	return c.putObject(ctx, key, data, existing.ETag)
 }
 
 var errNoChecksum = errors.New("no checksum confirms the content")
@@ -160,23 +184,4 @@ func checkContent(ref chain.ObjectRef, kind *layout.Kind, data []byte) error {
 		return nil
 	}
 	return errNoChecksum
-}
-
-func (c exactCopy) copyManifest(ctx context.Context, current *catalog.Stored) (err error) {
-	id := current.Manifest.Tenant
-	for range maxAttemptCount {
-		var previous register.Value
-		if previous, err = register.IgnoreLoss(register.Read(ctx, c.target, catalog.ManifestKey(id))); err == nil {
-			_, err = register.Overwrite(ctx, c.target, catalog.ManifestKey(id), previous, current.Revision, current.Data)
-		}
-		if !errors.Is(err, register.ErrConflict) {
-			break
-		}
-	}
-	if err != nil {
-		return fmt.Errorf("write the target's manifest of tenant %s: %w", id, err)
-	}
-	c.objectCount.Add(2)
-	c.byteCount.Add(2 * int64(len(current.Data)))
-	return nil
 }

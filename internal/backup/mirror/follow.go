@@ -46,6 +46,9 @@ func (m *Mirror) followListings(ctx context.Context) {
 		} else if ctx.Err() == nil {
 			slog.Warn("the mirror cannot look for changes, and tries again", "error", err)
 		}
+		if err := m.deleteCopiedPacks(ctx); err != nil && ctx.Err() == nil {
+			slog.Warn("the mirror cannot delete what an aborted move has copied, and tries again", "error", err)
+		}
 		if !contextutil.Sleep(ctx, delay) {
 			return
 		}

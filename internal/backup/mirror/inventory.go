@@ -23,16 +23,28 @@ import (
 // inventory is what a store that does not change may hold: what a listing shows, and what
 // those records reference, since the listing may lack the objects of the last seconds.
 type inventory struct {
-	store objectstore.Store
+	store  objectstore.Store
+	listed map[string]objectstore.ObjectInfo
 
 	mutex sync.Mutex
 	// objects has a checksum only for what a manifest references, and a size only for that and what is listed.
 	objects map[string]chain.ObjectRef
+	// isReferenced has the objects of manifests and their branches, and hasPiece those with the pieces of stream indexes.
+	isReferenced, hasPiece keySet
+	// isMarked has the objects whose damage a manifest records, and those that only a branch has, which no owner repairs.
+	isMarked keySet
+	pieces   map[chain.TenantID][]inventoryPiece
 	// manifestsByKey has each valid manifest under the keys of both copies.
 	manifestsByKey map[string]*catalog.Stored
 	// The values of tenants and streams are true once that record has been read.
 	tenants map[chain.TenantID]bool
 	streams map[chain.StreamID]bool
+}
+
+// inventoryPiece is a piece of a stream's index, and the keys of its objects.
+type inventoryPiece struct {
+	pack.Piece
+	keys []string
 }
 
 // listCopiedObjects returns the listed objects of the kinds that are copied.
@@ -55,7 +67,8 @@ func takeInventory(ctx context.Context, store objectstore.Store, nodes []string)
 		return nil, err
 	}
 	x := &inventory{
-		store: store, objects: map[string]chain.ObjectRef{}, manifestsByKey: map[string]*catalog.Stored{},
+		isReferenced: keySet{}, hasPiece: keySet{}, isMarked: keySet{}, pieces: map[chain.TenantID][]inventoryPiece{},
+		store: store, listed: listed, objects: map[string]chain.ObjectRef{}, manifestsByKey: map[string]*catalog.Stored{},
 		tenants: map[chain.TenantID]bool{}, streams: map[chain.StreamID]bool{},
 	}
 	for key, object := range listed {
@@ -107,17 +120,26 @@ func (x *inventory) addTenant(ctx context.Context, id chain.TenantID) error {
 	if failure.IsDamage(err) {
 		return nil // Its listed objects are copied as they are.
 	}
-	objects := objectSet{}
+	objects, branchObjects := objectSet{}, objectSet{}
 	if err == nil {
 		err = objects.addObjects(ctx, x.store, current.Manifest, nil)
+	}
+	if err == nil {
+		err = branchObjects.addBranchObjects(ctx, x.store, current.Manifest)
 	}
 	if err != nil {
 		return err
 	}
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
+	for key, object := range branchObjects {
+		x.objects[key], x.isReferenced[key], x.isMarked[key] = object.ObjectRef, true, true
+	}
 	for key, object := range objects {
-		x.objects[key] = object.ObjectRef
+		x.objects[key], x.isReferenced[key], x.isMarked[key] = object.ObjectRef, true, isKnownDamage(current.Manifest, object)
+	}
+	for _, mark := range current.Manifest.Damaged {
+		x.isMarked[mark.Key] = true
 	}
 	for _, key := range register.CopyKeys(catalog.ManifestKey(id)) {
 		x.addKeys(key)
@@ -157,15 +179,27 @@ func (x *inventory) addStream(ctx context.Context, id chain.StreamID) error {
 		addUnread(x.tenants, tenantID)
 		for _, attachment := range append(slices.Clone(tenant.Former), tenant.Attachment) {
 			for _, piece := range attachment.Pieces {
-				if piece.Segment != nil {
-					for _, object := range piece.Segment.Objects {
-						x.objects[object.Key] = object
-					}
-				}
+				x.addPiece(id, tenantID, piece)
 			}
 		}
 	}
 	return nil
+}
+
+// addPiece needs the mutex.
+func (x *inventory) addPiece(id chain.StreamID, tenant chain.TenantID, piece pack.Piece) {
+	keys := []string{piece.Pack.Key(id)}
+	if piece.Segment != nil {
+		keys = nil
+		for _, object := range piece.Segment.Objects {
+			x.objects[object.Key], keys = object, append(keys, object.Key)
+		}
+	}
+	x.addKeys(keys...)
+	for _, key := range keys {
+		x.hasPiece[key] = true
+	}
+	x.pieces[tenant] = append(x.pieces[tenant], inventoryPiece{piece, keys})
 }
 
 func addUnread[ID comparable](isRead map[ID]bool, id ID) {

@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/parallel"
@@ -45,11 +47,12 @@ type Options struct {
 
 // Mirror copies from one store to another. It is safe for concurrent use.
 type Mirror struct {
-	source  objectstore.Store
-	target  *objectstore.GuardedStore
-	record  clusterrecord.Record
-	options Options
-	copier  *copier
+	source   objectstore.Store
+	target   *objectstore.GuardedStore
+	record   clusterrecord.Record
+	options  Options
+	copier   *copier
+	attempts attemptCopier
 	// isSourceMirror is set in a drill.
 	isSourceMirror bool
 	repairedCount  atomic.Int64
@@ -95,6 +98,7 @@ func New(ctx context.Context, source, target objectstore.Store, options Options)
 		statuses: map[chain.TenantID]*tenantStatus{}, outdated: map[chain.TenantID]*tenantStatus{},
 		streams: map[chain.StreamID]*streamStatus{}, listingDueAt: time.Now(), discoveredAt: time.Now(),
 		isSourceMirror: original.State == clusterrecord.StateMirror, purges: map[chain.TenantID]bool{},
+		attempts: attemptCopier{lock: semaphore.NewWeighted(1)},
 	}, nil
 }
 
@@ -122,7 +126,8 @@ func (m *Mirror) RunPass(ctx context.Context) (Report, error) {
 		err = m.syncStreams(ctx)
 	}
 	if err == nil {
-		err = errors.Join(m.copyAgentRecords(ctx, map[string]string{}), m.copyAuditLog(ctx, m.newLogCopiers()))
+		err = errors.Join(m.copyAgentRecords(ctx, map[string]string{}), m.copyAuditLog(ctx, m.newLogCopiers()),
+			m.copyAttempts(ctx, time.Now()), m.deleteCopiedPacks(ctx))
 	}
 	return m.GetReport(), err
 }
@@ -149,21 +154,24 @@ func (m *Mirror) syncTenant(ctx context.Context, previous TenantReport) error {
 	report := attempt.buildReport(err)
 	report.Name = cmp.Or(report.Name, previous.Name)
 	progress.Report(ctx, "copying", m.copier.byteCount.Load(), 0)
-	m.finishAttempt(attempt, report)
+	m.finishAttempt(attempt, report, errors.Is(err, errManifestAbsent))
 	if errors.Is(err, ErrEnded) || errors.Is(err, ErrFrozen) {
 		return err
 	}
 	return ctx.Err()
 }
 
-func (m *Mirror) finishAttempt(attempt *tenantSync, report TenantReport) {
+func (m *Mirror) finishAttempt(attempt *tenantSync, report TenantReport, isManifestAbsent bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.updateCount += attempt.swapCount
 	status := m.statuses[report.ID]
 	status.TenantReport, status.garbageDueAt = report, attempt.findGarbageDueTime()
 	status.attemptedAt, status.isRunning, status.revision, status.witnessETag = time.Now(), false, 0, ""
-	if attempt.original != nil {
+	if status.isManifestAbsent && !isManifestAbsent {
+		status.outdatedSince = status.attemptedAt
+	}
+	if status.isManifestAbsent = isManifestAbsent; attempt.original != nil {
 		status.revision, status.witnessETag = attempt.original.Revision, attempt.original.GetWitnessETag()
 	}
 	if scrub := attempt.stored.getScrub(); scrub != nil && (status.scrub == nil || status.scrub.StartedAt < scrub.StartedAt) {

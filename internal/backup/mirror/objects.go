@@ -43,6 +43,23 @@ func (s objectSet) addObjects(ctx context.Context, store objectstore.Store, m *m
 	return nil
 }
 
+// addBranchObjects adds what the unexpired branches of m reference. A branch whose record is damaged has no objects.
+func (s objectSet) addBranchObjects(ctx context.Context, store objectstore.Store, m *manifest.Manifest) error {
+	for _, branch := range m.ListBranches() {
+		if branch.HasExpired(m) {
+			continue
+		}
+		former, err := catalog.ReadBranch(ctx, store, m.Tenant, branch.Revision)
+		if err == nil {
+			err = s.addObjects(ctx, store, former.Manifest, nil)
+		}
+		if err != nil && !failure.IsDamage(err) {
+			return err
+		}
+	}
+	return nil
+}
+
 // isKnownDamage reports whether m records that object may be damaged.
 func isKnownDamage(m *manifest.Manifest, object verify.Object) bool {
 	isSuperseded := func(held manifest.Generation) bool { return held.ID == object.Generation && held.Superseded }

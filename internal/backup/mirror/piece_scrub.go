@@ -7,7 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
@@ -41,30 +41,54 @@ func (p tenantPiece) checkContent(content []byte) bool {
 // pieceScrub reads the objects of one mirrored stream. It rewrites a damaged one
 // under its own key, so it changes no index and can run beside the stream's rounds.
 type pieceScrub struct {
-	*Mirror
+	*objectChecker
 	id chain.StreamID
+	// tenants selects the objects with a piece of one of them, or all objects if it is empty.
+	tenants []chain.TenantID
 	// original is the source's index. It is empty if the source has lost that.
-	original        pack.Index
-	unrepairedCount atomic.Int64
+	original pack.Index
+
+	mutex sync.Mutex
+	found []damagedPieces
+}
+
+// damagedPieces is a damaged object of a mirrored stream, and the tenants with pieces in it.
+type damagedPieces struct {
+	ObjectRepair
+	tenants []chain.TenantID
 }
 
 // followPieceScrubs runs until ctx ends. It starts with a scrub, because no object holds the schedule.
 func (m *Mirror) followPieceScrubs(ctx context.Context, status *streamStatus) {
 	for {
-		scrub, delay := &pieceScrub{Mirror: m, id: status.id}, min(m.options.ScrubInterval, maxPieceScrubInterval)
-		err := scrub.run(ctx)
+		scrub := &pieceScrub{objectChecker: &objectChecker{copier: m.copier}, id: status.id}
+		delay, err := min(m.options.ScrubInterval, maxPieceScrubInterval), scrub.run(ctx)
+		unrepairedCount := m.reportDamagedPieces(scrub)
 		if err == nil {
-			status.damagedObjectCount.Store(scrub.unrepairedCount.Load())
+			status.damagedObjectCount.Store(unrepairedCount)
 		} else if ctx.Err() == nil {
 			slog.Warn("the mirror cannot scrub a stream, and tries again", "stream", status.id.String(), "error", err)
 		}
-		if err != nil || scrub.unrepairedCount.Load() > 0 {
+		if err != nil || unrepairedCount > 0 {
 			delay = min(delay, maxScrubPollInterval)
 		}
 		if !contextutil.Sleep(ctx, delay) {
 			return
 		}
 	}
+}
+
+func (m *Mirror) reportDamagedPieces(scrub *pieceScrub) (unrepairedCount int64) {
+	for _, object := range scrub.found {
+		if logger := slog.With("stream", scrub.id.String(), "key", object.Key); object.IsRepaired {
+			m.repairedCount.Add(1)
+			logger.Warn("the scrub has replaced a damaged object of the mirror")
+		} else {
+			unrepairedCount++
+			logger.Error("the source's packs lack a piece of a damaged object; its commits arrive with their compaction")
+		}
+	}
+	return unrepairedCount
 }
 
 func (s *pieceScrub) run(ctx context.Context) error {
@@ -86,9 +110,13 @@ func (s *pieceScrub) run(ctx context.Context) error {
 			}
 		}
 	}
-	keys := slices.Collect(maps.Keys(piecesByKey))
+	isSelected := func(piece tenantPiece) bool { return len(s.tenants) == 0 || slices.Contains(s.tenants, piece.tenant) }
+	keys := slices.DeleteFunc(slices.Collect(maps.Keys(piecesByKey)), func(key string) bool {
+		return !slices.ContainsFunc(piecesByKey[key], isSelected)
+	})
+	s.checkedCount.Add(int64(len(keys)))
 	return parallel.ForEach(ctx, keys, scrubConcurrency, func(ctx context.Context, key string) error {
-		return s.copier.withMemory(ctx, targetBundleBytes, func() error {
+		return s.withMemory(ctx, targetBundleBytes, func() error {
 			if pieces := piecesByKey[key]; pieces[0].Segment != nil {
 				return s.scrubSegmentObject(ctx, key, pieces[0])
 			}
@@ -103,6 +131,7 @@ func (s *pieceScrub) scrubSegmentObject(ctx context.Context, key string, piece t
 	if err = objectstore.ClassifyReadError(key, err); !failure.IsDamage(err) {
 		return err
 	}
+	found := damagedPieces{ObjectRepair{Code: failure.CodeOf(err)}, []chain.TenantID{piece.tenant}}
 	var data []byte
 	for _, original := range s.listOriginalPieces(piece) {
 		if original.Segment == nil {
@@ -116,7 +145,8 @@ func (s *pieceScrub) scrubSegmentObject(ctx context.Context, key string, piece t
 			}
 		}
 	}
-	return s.replaceObject(ctx, key, data, existing.ETag, len(data) > 0)
+	found.IsRepaired = len(data) > 0
+	return s.replaceObject(ctx, key, data, existing.ETag, found)
 }
 
 // scrubBundle replaces the damaged pieces one by one, since the source may have only some of them.
@@ -136,16 +166,19 @@ func (s *pieceScrub) scrubBundle(ctx context.Context, key string, pieces []tenan
 		return err
 	}
 	data = slices.Clone(data)
-	isChanged, isComplete := false, true
+	isChanged, found := false, damagedPieces{ObjectRepair: ObjectRepair{Code: failure.CodeOf(err), IsRepaired: true}}
 	for _, piece := range pieces {
 		if !isDamaged(data, piece) {
 			continue
+		}
+		if !slices.Contains(found.tenants, piece.tenant) {
+			found.tenants = append(found.tenants, piece.tenant)
 		}
 		content, err := s.readOriginalContent(ctx, piece)
 		if err != nil {
 			return fmt.Errorf("source: %w", err)
 		} else if !piece.checkContent(content) {
-			isComplete = false
+			found.IsRepaired = false
 			continue
 		}
 		data = append(data, make([]byte, max(0, piece.Offset+piece.Length-int64(len(data))))...)
@@ -155,7 +188,7 @@ func (s *pieceScrub) scrubBundle(ctx context.Context, key string, pieces []tenan
 	if !isChanged {
 		data = nil
 	}
-	return s.replaceObject(ctx, key, data, existing.ETag, isComplete)
+	return s.replaceObject(ctx, key, data, existing.ETag, found)
 }
 
 // listOriginalPieces returns the pieces of the source's index with the txids of piece.
@@ -185,24 +218,21 @@ func (s *pieceScrub) readOriginalContent(ctx context.Context, piece tenantPiece)
 	return content, nil
 }
 
-// replaceObject writes data, unless it is empty, to the damaged object at key, and reports the result.
-func (s *pieceScrub) replaceObject(ctx context.Context, key string, data []byte, etag string, isComplete bool) error {
+// replaceObject writes data, unless it is empty, to the damaged object at key, and adds that to s.found.
+func (s *pieceScrub) replaceObject(ctx context.Context, key string, data []byte, etag string, found damagedPieces) error {
 	// A round may have dropped and deleted the object since the start of the scrub.
 	index, err := catalog.ReadMirrorIndex(ctx, s.target, s.id)
 	if err != nil || !index.ListKeys()[key] {
 		return err
 	}
-	if len(data) > 0 {
-		if err := s.copier.putObject(ctx, key, data, etag); err != nil {
+	if len(data) > 0 && !s.isDryRun {
+		if err := s.putObject(ctx, key, data, etag); err != nil {
 			return err
 		}
 	}
-	if logger := slog.With("stream", s.id.String(), "key", s.target.BucketKey(key)); isComplete {
-		s.repairedCount.Add(1)
-		logger.Warn("the scrub has replaced a damaged object of the mirror")
-	} else {
-		s.unrepairedCount.Add(1)
-		logger.Error("the source's packs lack a piece of a damaged object; its commits arrive with their compaction")
-	}
+	found.Key = s.target.BucketKey(key)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.found = append(s.found, found)
 	return nil
 }

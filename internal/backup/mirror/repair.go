@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"path"
 	"slices"
 	"sync"
@@ -26,6 +27,9 @@ type Repair struct {
 	// Tenants selects every tenant of either store, and the logs of records, if it is empty.
 	Tenants  []chain.TenantID
 	IsDryRun bool
+
+	// ignoresAbsentTenants skips the tenants of which Store has no state.
+	ignoresAbsentTenants bool
 }
 
 // RepairReport is the result of a Repair.
@@ -58,15 +62,38 @@ type ObjectRepair struct {
 	Code failure.Code `json:"code"`
 	// IsRepaired is false if the other store has no intact copy either. A dry run has not written it.
 	IsRepaired bool `json:"repaired"`
+	// IsMarked is set if the manifest already records the damage.
+	IsMarked bool `json:"known_damage,omitempty"`
 }
 
-// CountObjects returns the numbers of damaged objects with and without an intact copy.
-func (r RepairReport) CountObjects() (repairedCount, unrepairedCount int) {
+// listObjects returns each finding once, ordered by key. Tenants share the objects of mirrored streams.
+func (r RepairReport) listObjects() []ObjectRepair {
 	objects := slices.Clone(r.LogObjects)
 	for _, tenant := range r.Tenants {
 		objects = append(objects, tenant.Objects...)
 	}
-	for _, object := range objects {
+	return SortFindings(objects)
+}
+
+// SortFindings orders objects by key, and removes repeated keys.
+func SortFindings(objects []ObjectRepair) []ObjectRepair {
+	slices.SortStableFunc(objects, func(a, b ObjectRepair) int { return cmp.Compare(a.Key, b.Key) })
+	return slices.CompactFunc(objects, func(a, b ObjectRepair) bool { return a.Key == b.Key })
+}
+
+// CheckTenants returns an error if a tenant was not checked completely.
+func (r RepairReport) CheckTenants() error {
+	for _, tenant := range r.Tenants {
+		if tenant.Error != "" {
+			return failure.Errorf(failure.Unavailable, "tenant %q (%s) was not checked: %s", tenant.Name, tenant.ID, tenant.Error)
+		}
+	}
+	return nil
+}
+
+// CountObjects returns the numbers of damaged objects with and without an intact copy.
+func (r RepairReport) CountObjects() (repairedCount, unrepairedCount int) {
+	for _, object := range r.listObjects() {
 		if object.IsRepaired {
 			repairedCount++
 		} else {
@@ -88,9 +115,13 @@ func (r Repair) Run(ctx context.Context) (RepairReport, error) {
 	}
 	checker := &objectChecker{copier: newCopier(r.From, r.Store), isDryRun: r.IsDryRun}
 	report := RepairReport{IsDryRun: r.IsDryRun, TenantCount: len(ids), Tenants: []TenantRepair{}, LogObjects: []ObjectRepair{}}
+	damagedPieces, err := r.repairPieces(ctx, checker)
+	if err != nil {
+		return RepairReport{}, err
+	}
 	var mutex sync.Mutex
 	err = parallel.ForEach(ctx, ids, tenantConcurrency, func(ctx context.Context, id chain.TenantID) error {
-		result := TenantRepair{ID: id}
+		result := TenantRepair{ID: id, Objects: damagedPieces[id]}
 		if err := r.repairTenant(ctx, checker, &result); err != nil {
 			result.Error = err.Error()
 		}
@@ -110,6 +141,37 @@ func (r Repair) Run(ctx context.Context) (RepairReport, error) {
 		err = r.repairLogs(ctx, isSameCluster, &report)
 	}
 	return report, err
+}
+
+// repairPieces returns, by tenant, the damaged objects with the uncompacted commits of a mirror. Only packs of From replace them.
+func (r Repair) repairPieces(ctx context.Context, checker *objectChecker) (map[chain.TenantID][]ObjectRepair, error) {
+	record, err := clusterrecord.Read(ctx, r.Store)
+	if clusterrecord.IsLost(err) || err == nil && record.State == clusterrecord.StateActive {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	streams, err := listMirroredStreams(ctx, r.Store)
+	if err != nil {
+		return nil, err
+	}
+	var mutex sync.Mutex
+	findings := map[chain.TenantID][]ObjectRepair{}
+	err = parallel.ForEach(ctx, slices.Collect(maps.Keys(streams)), streamConcurrency, func(ctx context.Context, id chain.StreamID) error {
+		scrub := &pieceScrub{objectChecker: checker, id: id, tenants: r.Tenants}
+		if err := scrub.run(ctx); err != nil {
+			return fmt.Errorf("check the mirrored stream %s: %w", id, err)
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, object := range scrub.found {
+			for _, tenant := range object.tenants {
+				findings[tenant] = append(findings[tenant], object.ObjectRepair)
+			}
+		}
+		return nil
+	})
+	return findings, err
 }
 
 // checkStores accepts a store without a cluster record, such as an emptied bucket, if it has tenants.
@@ -135,9 +197,9 @@ func (r Repair) checkStores(ctx context.Context) (isSameCluster bool, _ error) {
 			other.ClusterID, own.ClusterID)
 	case r.IsDryRun:
 		return isSameCluster, nil
-	case own.State != "" && !isMirrorable(own.State):
-		return false, failure.Errorf(failure.Conflict, "the state of --store is %s, expected %s or %s",
-			own.State, clusterrecord.StateActive, clusterrecord.StateMirror)
+	case own.State != "" && !isMirrorable(own.State) && own.State != clusterrecord.StateRecovering:
+		return false, failure.Errorf(failure.Conflict, "the state of --store is %s, expected %s, %s or %s",
+			own.State, clusterrecord.StateActive, clusterrecord.StateMirror, clusterrecord.StateRecovering)
 	}
 	return isSameCluster, objectstore.CheckRequirements(ctx, r.Store)
 }
@@ -159,6 +221,9 @@ func (r Repair) listTenants(ctx context.Context) ([]chain.TenantID, error) {
 func (r Repair) repairTenant(ctx context.Context, checker *objectChecker, result *TenantRepair) error {
 	stored, err := catalog.ReadManifest(ctx, r.Store, result.ID)
 	if failure.IsDamage(err) || err == nil && stored.Manifest.GetState() == manifest.Fence {
+		if r.ignoresAbsentTenants {
+			return nil
+		}
 		return r.reportLostManifest(ctx, result, err)
 	} else if err != nil {
 		return err
@@ -181,13 +246,13 @@ func (r Repair) repairTenant(ctx context.Context, checker *objectChecker, result
 		isUnrepaired[object.Key] = !object.isReplaced
 		result.Objects = append(
 			result.Objects,
-			ObjectRepair{r.Store.BucketKey(object.Key), object.code, object.isReplaced},
+			ObjectRepair{r.Store.BucketKey(object.Key), object.code, object.isReplaced, object.isMarked},
 		)
 	}
 	for _, mark := range m.Damaged {
 		if mark.Kind == manifest.KindPack {
 			// A mirror has the pieces of a pack under other keys.
-			result.Objects = append(result.Objects, ObjectRepair{Key: r.Store.BucketKey(mark.Key), Code: mark.Code})
+			result.Objects = append(result.Objects, ObjectRepair{Key: r.Store.BucketKey(mark.Key), Code: mark.Code, IsMarked: true})
 		} else if !isUnrepaired[mark.Key] && m.Mirror == nil {
 			result.NeedsVerification = true
 		}

@@ -85,7 +85,9 @@ func (m *Mirror) GetLag() time.Duration {
 	defer m.mutex.Unlock()
 	lag := max(time.Since(m.discoveredAt), time.Since(m.listingDueAt))
 	for _, status := range m.outdated {
-		lag = max(lag, time.Since(status.outdatedSince))
+		if !status.isManifestAbsent {
+			lag = max(lag, time.Since(status.outdatedSince))
+		}
 	}
 	for _, status := range m.streams {
 		if !status.copiedAt.IsZero() {

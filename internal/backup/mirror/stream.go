@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
@@ -51,6 +52,9 @@ func (s *streamSync) run(ctx context.Context) error {
 		err = s.copyMirrorIndex(ctx, formerKeys)
 	} else {
 		err = s.followSource(ctx)
+	}
+	if err == nil && !maps.Equal(s.index.ListKeys(), formerKeys) {
+		err = s.copyAttempts(ctx, time.Now())
 	}
 	if err == nil {
 		obsoleteKeys := s.applyPurges(ctx, purged)

@@ -64,18 +64,24 @@ func (m *Mirror) listStreams(ctx context.Context, includesTarget bool) (statuses
 		}
 		ids[id] = true
 	}
+	// writtenAt is when an earlier process last wrote an index of the shard.
+	var writtenAt time.Time
 	if mirrored := m.target.Store; includesTarget {
 		if m.isSourceMirror {
 			mirrored = m.source
 		}
-		for object, err := range mirrored.List(ctx, layout.MirrorIndex.FormatKey(), "") {
-			if err != nil {
-				return nil, fmt.Errorf("list the mirrored streams: %w", err)
-			}
-			if id, isStream := stream.ParseStreamOfKey(strings.TrimPrefix(object.Key, "mirror-")); isStream {
-				ids[id] = true
+		indexTimes, err := listMirroredStreams(ctx, mirrored)
+		if err != nil {
+			return nil, err
+		}
+		for id, indexTime := range indexTimes {
+			if ids[id] = true; m.options.Shard.hasStream(id) && indexTime.After(writtenAt) {
+				writtenAt = indexTime
 			}
 		}
+	}
+	if !writtenAt.IsZero() && writtenAt.Before(startTime) && !m.isSourceMirror {
+		startTime = writtenAt // The target lacks what was published since, until a round succeeds.
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -85,6 +91,23 @@ func (m *Mirror) listStreams(ctx context.Context, includesTarget bool) (statuses
 		}
 	}
 	return statuses, nil
+}
+
+// listMirroredStreams returns the streams of which store has objects, with the time of their index or the zero time.
+func listMirroredStreams(ctx context.Context, store objectstore.Store) (map[chain.StreamID]time.Time, error) {
+	indexTimes := map[chain.StreamID]time.Time{}
+	for object, err := range store.List(ctx, layout.MirrorIndex.FormatKey(), "") {
+		if err != nil {
+			return nil, fmt.Errorf("list the mirrored streams: %w", err)
+		}
+		id, isStream := stream.ParseStreamOfKey(strings.TrimPrefix(object.Key, "mirror-"))
+		if isStream && layout.MirrorIndex.Matches(object.Key) {
+			indexTimes[id] = object.LastModified
+		} else if _, isKnown := indexTimes[id]; isStream && !isKnown {
+			indexTimes[id] = time.Time{}
+		}
+	}
+	return indexTimes, nil
 }
 
 // syncStream makes one round. No other one may run on status.

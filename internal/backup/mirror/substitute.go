@@ -15,7 +15,7 @@ import (
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
-// keySet has the keys of the segment objects that the source has lost before they were copied.
+// keySet is a set of object keys.
 type keySet map[string]bool
 
 func (k keySet) hasObjectOf(ref segment.Ref) bool {
@@ -71,6 +71,7 @@ func removeArchiveMarks(m *manifest.Manifest, archives []manifest.Archive) {
 	})
 }
 
+// listLostKeys returns the marked segment objects of next that the source has lost before they were copied.
 func (s *tenantSync) listLostKeys(ctx context.Context, next *manifest.Manifest) (keySet, error) {
 	lost := keySet{}
 	for _, mark := range next.Damaged {
@@ -79,7 +80,7 @@ func (s *tenantSync) listLostKeys(ctx context.Context, next *manifest.Manifest) 
 		}
 		if etag, err := objectstore.ReadETag(ctx, s.target, mark.Key); err != nil {
 			return nil, err
-		} else if etag == "" {
+		} else if etag == "" || s.damagedKeys[mark.Key] {
 			lost[mark.Key] = true
 		}
 	}

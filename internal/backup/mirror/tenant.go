@@ -89,6 +89,8 @@ type tenantSync struct {
 	swapCount int64
 	// isRepeated is set if the previous attempt has read the same manifest, so that a missing object was not collected.
 	isRepeated bool
+	// damagedKeys has the objects that a move has copied, or tried to, although the source has no intact copy.
+	damagedKeys keySet
 }
 
 func (s *tenantSync) run(ctx context.Context) (err error) {
@@ -142,7 +144,9 @@ func (s *tenantSync) tryUpdate(ctx context.Context) error {
 		return err
 	}
 	previous := s.original
-	if hasSource, err := s.readOriginal(ctx); err != nil || !hasSource {
+	if hasSource, err := s.readOriginal(ctx); errors.Is(err, errManifestAbsent) {
+		return s.expireLostTenant(ctx)
+	} else if err != nil || !hasSource {
 		return err
 	}
 	s.isRepeated = previous != nil && previous.Revision == s.original.Revision
@@ -176,7 +180,11 @@ func (s *tenantSync) tryUpdate(ctx context.Context) error {
 	if err := s.copyInheritedBranches(ctx, next); err != nil {
 		return err
 	}
-	if err := s.keepFormerHistory(ctx, next); err != nil {
+	// The mirrored streams keep the pieces that follow next.
+	if next.Mirror.Branches, err = s.keepFormerHistory(ctx, next, func(stream.Tail) bool { return true }); err != nil {
+		return err
+	}
+	if err := s.copyAttempts(ctx, max(next.CreatedAt, next.Compacted.Time).AsTime().Add(maxClockSkew)); err != nil {
 		return err
 	}
 	if err := s.updateGarbage(ctx, next); err != nil {
@@ -191,7 +199,7 @@ func (s *tenantSync) readOriginal(ctx context.Context) (hasSource bool, err erro
 	isAbsent := errors.Is(err, objectstore.ErrNotFound) || err == nil && s.original.Manifest.GetState() == manifest.Fence
 	switch {
 	case isAbsent && s.stored.hasState():
-		return false, newStateError(StateSourceBehind, "the source has no manifest")
+		return false, errManifestAbsent
 	case isAbsent && err == nil && s.original.Manifest.Mirror != nil && s.stored.Manifest == nil:
 		return false, s.prepareStoredManifest(ctx) // A drill reports the tenants that its mirror still lacks.
 	case isAbsent:
@@ -331,20 +339,31 @@ func (s *tenantSync) bindName(ctx context.Context) error {
 		return nil
 	}
 	if !current.IsDeleted() {
-		err := catalog.BindName(ctx, s.target, current.Name, s.id)
-		if failure.CodeOf(err) == failure.TenantExists {
-			return newStateError(StateWaiting, "the deletion of the former tenant of its name is not mirrored yet")
+		return s.takeName(ctx)
+	}
+	// The source's binding states which tenant is the newest. The target's manifests may be of different times.
+	bound, err := catalog.ResolveName(ctx, s.source, current.Name)
+	switch {
+	case err != nil && !failure.IsDamage(err) && failure.CodeOf(err) != failure.TenantNotFound:
+		return fmt.Errorf("source: %w", err)
+	case err == nil && bound == s.id:
+		if err := s.takeName(ctx); err != nil {
+			return err
 		}
-		return err
 	}
 	if current.IsTombstone() {
 		return nil
 	}
-	isHolder := current.HasHeldName
-	if !isHolder {
-		bound, _ := catalog.ResolveName(ctx, s.source, current.Name) // An earlier release recorded only the binding.
-		isHolder = bound == s.id
+	isReplaced := err == nil && bound != s.id
+	_, err = catalog.RepairDeletedName(ctx, s.target, current, bound == s.id, func() (bool, error) { return isReplaced, nil })
+	return err
+}
+
+// takeName binds the name of the stored manifest, unless the target has a live tenant of that name.
+func (s *tenantSync) takeName(ctx context.Context) error {
+	err := catalog.BindName(ctx, s.target, s.stored.Name, s.id)
+	if failure.CodeOf(err) == failure.TenantExists {
+		return newStateError(StateWaiting, "the deletion of the former tenant of its name is not mirrored yet")
 	}
-	_, err := catalog.RepairDeletedName(ctx, s.target, current, isHolder, func() (bool, error) { return false, nil })
 	return err
 }

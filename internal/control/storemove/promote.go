@@ -16,15 +16,19 @@ import (
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
-// abortTimeout bounds the attempt to unfreeze the source after a failure.
-const abortTimeout = 15 * time.Second
+const (
+	// abortTimeout bounds the attempt to unfreeze the source after a failure.
+	abortTimeout = 15 * time.Second
+	// minListingTimeout is how far the listings of the source may lag, unless Promotion.StopTimeout is longer.
+	minListingTimeout = 30 * time.Second
+)
 
 // Promotion moves a cluster from Source to Target.
 type Promotion struct {
 	Source, Target Bucket
 	// StopTimeout is how long the nodes have to seal their streams once Source is frozen.
 	StopTimeout time.Duration
-	// IsDryRun makes Run check both buckets' records and write nothing.
+	// IsDryRun makes Run check both buckets' records and the objects of Target, and write nothing.
 	IsDryRun bool
 }
 
@@ -33,6 +37,19 @@ type PromotionReport struct {
 	Report
 	// FrozenSeconds is how long this run kept the source frozen. It is 0 if an earlier run had retired it.
 	FrozenSeconds float64 `json:"frozen_seconds"`
+	// DamagedObjects has the objects of Target that were replaced from Source, and those that neither bucket has intact.
+	DamagedObjects []mirror.ObjectRepair `json:"damaged_objects,omitempty"`
+}
+
+// CheckObjects returns damage if neither bucket has an intact copy of an object that no manifest marks.
+func (r PromotionReport) CheckObjects() error {
+	for _, object := range r.DamagedObjects {
+		if !object.IsRepaired && !object.IsMarked {
+			return failure.Errorf(object.Code, "neither bucket has an intact copy of %s; run `bilberry verify` for its tenant before the move", object.Key).
+				WithKey(object.Key)
+		}
+	}
+	return nil
 }
 
 // Run returns once Target is active. Retiring Source is the commit point: an earlier failure makes Source active again.
@@ -43,18 +60,21 @@ func (p Promotion) Run(ctx context.Context) (report PromotionReport, err error) 
 	}
 	if p.IsDryRun {
 		report.Report = newReport(p.Target, source.NewPromotedRecord(), true)
-		return report, p.checkTarget(ctx, source.Record)
+		report.DamagedObjects, err = p.previewTarget(ctx, source.Record)
+		return report, err
 	}
 	if source.State == clusterrecord.StateActive {
-		if err := p.prepareTarget(ctx, source.Record); err != nil {
+		if report.DamagedObjects, err = p.prepareTarget(ctx, source.Record); err != nil {
 			return report, err
 		}
 	}
 	startTime, wasRetired := time.Now(), source.State == clusterrecord.StateRetired
 	if !wasRetired {
-		if source, err = p.retireSource(ctx); err != nil {
+		var lost []mirror.ObjectRepair
+		if source, lost, err = p.retireSource(ctx); err != nil {
 			return report, p.abortAfterFailure(ctx, err)
 		}
+		report.DamagedObjects = mirror.SortFindings(append(report.DamagedObjects, lost...))
 	}
 	target, err := p.activateTarget(ctx, source.Record)
 	if err != nil {
@@ -62,6 +82,12 @@ func (p Promotion) Run(ctx context.Context) (report PromotionReport, err error) 
 	}
 	if report.Report = newReport(p.Target, target, false); !wasRetired {
 		report.FrozenSeconds = time.Since(startTime).Seconds()
+	}
+	if target.State != clusterrecord.StateActive {
+		return report, nil // The cluster has moved on since an earlier run.
+	}
+	if err := mirror.DeleteMirroredStreams(ctx, p.Target.Store); err != nil {
+		return report, fmt.Errorf("the target is active, but still has its mirrored streams; repeat the command: %w", err)
 	}
 	return report, nil
 }
@@ -119,23 +145,37 @@ func (p Promotion) newTargetError(target, source clusterrecord.Record) error {
 		p.Target.URL, target.State, target.ClusterID, target.StoreEpoch, source.ClusterID)
 }
 
-// prepareTarget does all that needs no pause: it tests the target as a node will, and copies what exists now.
-func (p Promotion) prepareTarget(ctx context.Context, source clusterrecord.Record) error {
+// previewTarget returns the damaged objects that prepareTarget would find in a mirror.
+func (p Promotion) previewTarget(ctx context.Context, source clusterrecord.Record) ([]mirror.ObjectRepair, error) {
+	if err := p.checkTarget(ctx, source); err != nil || source.State == clusterrecord.StateRetired {
+		return nil, err
+	}
+	if _, err := clusterrecord.Read(ctx, p.Target.Store); clusterrecord.IsLost(err) {
+		return nil, nil
+	}
+	return mirror.VerifyTarget(ctx, p.Source.Store, p.Target.Store, true)
+}
+
+// prepareTarget does all that needs no pause: it tests the target as a node will, copies what exists now, and reads that copy.
+func (p Promotion) prepareTarget(ctx context.Context, source clusterrecord.Record) ([]mirror.ObjectRepair, error) {
 	if err := p.checkTarget(ctx, source); err != nil {
-		return err
+		return nil, err
 	}
 	if err := objectstore.CheckRequirements(ctx, p.Target.Store); err != nil {
-		return fmt.Errorf("probe the target: %w", err)
+		return nil, fmt.Errorf("probe the target: %w", err)
 	}
 	copier, err := mirror.New(ctx, p.Source.Store, p.Target.Store, mirror.Options{})
 	if err == nil {
 		_, err = copier.RunPass(ctx)
 	}
-	return err
+	if err != nil {
+		return nil, err
+	}
+	return mirror.VerifyTarget(ctx, p.Source.Store, p.Target.Store, false)
 }
 
-// retireSource freezes Source, copies its last state and commits the move.
-func (p Promotion) retireSource(ctx context.Context) (clusterrecord.Stored, error) {
+// retireSource freezes Source, copies its last state and commits the move. It returns the objects that neither bucket has intact.
+func (p Promotion) retireSource(ctx context.Context) (_ clusterrecord.Stored, lost []mirror.ObjectRepair, _ error) {
 	// This also swaps a frozen record, so that an earlier run which still executes cannot commit.
 	frozen, err := p.Source.updateRecord(ctx, func(record *clusterrecord.Record) error {
 		if record.State != clusterrecord.StateActive &&
@@ -145,32 +185,53 @@ func (p Promotion) retireSource(ctx context.Context) (clusterrecord.Stored, erro
 		record.State, record.SuccessorURL = clusterrecord.StateFrozen, p.Target.URL
 		return nil
 	})
-	if err != nil {
-		return frozen, err
+	if err == nil {
+		lost, err = p.copyFrozenSource(ctx, frozen.Nodes)
 	}
-	// A node may open an epoch before it sees the frozen record. It serves nothing there, but the copy must have the seal.
-	for copied := map[string]streamEnd(nil); ; {
-		progress.Report(ctx, "waiting for the nodes to seal their streams", 0, 0)
-		ends, err := waitForStoppedNodes(ctx, p.Source.Store, frozen.Nodes, p.StopTimeout)
-		if err != nil {
-			return frozen, err
-		}
-		if copied != nil && maps.Equal(copied, ends) {
-			break
-		}
-		if _, err := mirror.CopyExact(ctx, p.Source.Store, p.Target.Store); err != nil {
-			return frozen, fmt.Errorf("copy the frozen bucket: %w", err)
-		}
-		copied = ends
+	if err != nil {
+		return frozen, nil, err
 	}
 	if target, err := clusterrecord.Heal(ctx, p.Target.Store); err != nil {
-		return frozen, err
+		return frozen, nil, err
 	} else if !isMirrorOf(target.Record, frozen.Record) {
-		return frozen, p.newTargetError(target.Record, frozen.Record)
+		return frozen, nil, p.newTargetError(target.Record, frozen.Record)
 	}
 	retired := frozen.Record
 	retired.State = clusterrecord.StateRetired
-	return clusterrecord.Swap(ctx, p.Source.Store, frozen, retired)
+	stored, err := clusterrecord.Swap(ctx, p.Source.Store, frozen, retired)
+	return stored, lost, err
+}
+
+// copyFrozenSource returns the result of the last mirror.CopyExact.
+func (p Promotion) copyFrozenSource(ctx context.Context, nodes []string) (lost []mirror.ObjectRepair, _ error) {
+	// A node may open an epoch before it sees the frozen record. It serves nothing there, but the copy must have the seal.
+	for copied := map[string]streamEnd(nil); ; {
+		progress.Report(ctx, "waiting for the nodes to seal their streams", 0, 0)
+		ends, err := waitForStoppedNodes(ctx, p.Source.Store, nodes, p.StopTimeout)
+		if err != nil || copied != nil && maps.Equal(copied, ends) {
+			return lost, err
+		}
+		if err := p.waitForListing(ctx); err != nil {
+			return nil, err
+		}
+		if lost, err = mirror.CopyExact(ctx, p.Source.Store, p.Target.Store); err != nil {
+			return nil, fmt.Errorf("copy the frozen bucket: %w", err)
+		}
+		copied = ends
+	}
+}
+
+// waitForListing returns once listings of Source show the nodes' last writes. No record references their audit and attempt records.
+func (p Promotion) waitForListing(ctx context.Context) error {
+	progress.Report(ctx, "waiting for a current listing", 0, 0)
+	listingCtx, cancel := context.WithTimeout(ctx, max(p.StopTimeout, minListingTimeout))
+	defer cancel()
+	_, err := mirror.WaitForFreshListing(listingCtx, p.Source.Store)
+	if err != nil && listingCtx.Err() != nil && ctx.Err() == nil {
+		return failure.Errorf(failure.Unavailable, "no listing of the source has shown a new object within %s; raise --stop-timeout",
+			max(p.StopTimeout, minListingTimeout))
+	}
+	return err
 }
 
 func (p Promotion) abortAfterFailure(ctx context.Context, cause error) error {

@@ -11,6 +11,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/control/storemove"
+	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/clusterrecord"
 	"bilberry.dev/bilberry/internal/store/objectstore"
@@ -73,6 +74,14 @@ func (a actor) rehearsePromotion() injection {
 	}}
 }
 
+// isCopyOf reports whether copied has the bytes of original, apart from the branches that a promotion adds.
+func isCopyOf(original, copied *catalog.Stored) bool {
+	inherited := copied.Manifest.Clone()
+	inherited.Branches = inherited.Branches[:min(len(inherited.Branches), len(original.Manifest.Branches))]
+	data, err := manifest.Encode(inherited)
+	return bytes.Equal(original.Data, copied.Data) || err == nil && bytes.Equal(original.Data, data)
+}
+
 // checkPromotedCopy reports a manifest or pack that the source has at the commit point or soon after, and target lacks.
 func (a actor) checkPromotedCopy(target *memstore.Store) {
 	// The delayed write of a killed process was never acknowledged.
@@ -86,7 +95,7 @@ func (a actor) checkPromotedCopy(target *memstore.Store) {
 		if id, isTenantKey := parseTenantID(key); isTenantKey && strings.HasSuffix(key, "/manifest.1") {
 			original, originalErr := catalog.ReadManifest(a.lifetime, source, id)
 			copied, copiedErr := catalog.ReadManifest(a.lifetime, target, id)
-			if originalErr == nil && (copiedErr != nil || !bytes.Equal(original.Data, copied.Data)) {
+			if originalErr == nil && (copiedErr != nil || !isCopyOf(original, copied)) {
 				a.recorder.reportViolation("promotion_incomplete", "the target lacks revision %d of %s", original.Revision, key)
 			}
 		} else if strings.Contains(key, "/packs/") && !slices.Contains(copiedKeys, key) {
