@@ -45,7 +45,7 @@ func TestCopyDuringACompactionContinuesFromItsPacksAndKeepsThem(t *testing.T) {
 	f.destroyCluster()
 	packs := f.listETags(f.openTarget(), "streams/node-1/1/packs/")
 
-	report := f.recoverTarget()
+	report := f.recoverIncompleteTarget()
 	require.Equal(t, lastMerged.Txid, findTenant(report, merged).LastTxid)
 	require.Equal(t, lastSnapshotted.Txid, findTenant(report, snapshotted).LastTxid)
 	stored, err := catalog.ReadManifest(t.Context(), f.openTarget(), merged)
@@ -142,7 +142,7 @@ func TestCopyWithOutdatedRecordsGivesEachNameToItsNewestTenant(t *testing.T) {
 	}))
 	f.destroyCluster()
 
-	report := f.recoverTarget()
+	report := f.recoverIncompleteTarget()
 	assert.Equal(t, recovery.StateDeleted, findTenant(report, former).State)
 	assert.Equal(t, recovery.TenantReport{Name: "absent", ID: absent, State: recovery.StateAbsent}, findTenant(report, absent))
 	f.startRecoveredCluster(1, nil)
@@ -177,7 +177,7 @@ func TestCopyWithoutAMiddlePackContinuesAtALaterSnapshotOrBeforeThatPack(t *test
 	}))
 	f.destroyCluster()
 
-	report := f.recoverTarget()
+	report := f.recoverIncompleteTarget()
 	require.Equal(t, beforeLoss.Txid, findTenant(report, truncated).LastTxid)
 	require.Equal(t, last.Txid, findTenant(report, snapshotted).LastTxid)
 	f.startRecoveredCluster(1, nil)
@@ -195,7 +195,7 @@ func TestCopyWithoutAMiddlePackContinuesAtALaterSnapshotOrBeforeThatPack(t *test
 	assert.True(t, slices.ContainsFunc(append(lostKeys, "streams/node-1/1/packs/"), func(key string) bool { return strings.HasSuffix(missingKey, key) }), missingKey)
 }
 
-func TestTenantWithoutARestorableStateKeepsItsNameAndAForkOfALostPointDoesNot(t *testing.T) {
+func TestTenantWithoutARestorableStateAndAForkOfALostPointKeepTheirNames(t *testing.T) {
 	f := startFixture(t, devcluster.Options{NodeCount: 1})
 	damaged, source := f.createTenant("damaged"), f.createTenant("shop")
 	f.compactTenants("damaged", "shop")
@@ -213,14 +213,20 @@ func TestTenantWithoutARestorableStateKeepsItsNameAndAForkOfALostPointDoesNot(t 
 		first.Snapshot.Chunks, first.Snapshot.Inline = []chain.ObjectRef{chain.NewObjectRef(key, first.Snapshot.Inline)}, nil
 	})
 
-	report := f.recoverTarget()
+	report := f.recoverIncompleteTarget()
 	assert.Equal(t, recovery.StateDamaged, findTenant(report, damaged).State)
-	assert.Equal(t, recovery.StateAbsent, findTenant(report, fork).State)
+	assert.Equal(t, recovery.StateDamaged, findTenant(report, fork).State)
 	f.startRecoveredCluster(1, nil)
 	f.requireExactPrefix(findTenant(report, source))
+	for _, name := range []string{"damaged", "preview"} {
+		_, err := f.admin.CreateTenant(t.Context(), name, adminapi.CreateRequest{})
+		requireCode(t, failure.TenantExists, err)
+	}
+	f.waitUntil(func() error {
+		_, err := f.admin.DeleteTenant(t.Context(), "preview")
+		return err
+	})
 	f.forkTenant("shop", "preview", "1h")
-	_, err := f.admin.CreateTenant(t.Context(), "damaged", adminapi.CreateRequest{})
-	requireCode(t, failure.TenantExists, err)
 	// Its owner regenerates the snapshot of the empty database.
 	f.waitUntil(func() error {
 		_, err := f.admin.ExecuteSQL(t.Context(), "damaged", "SELECT * FROM items")
@@ -235,7 +241,7 @@ func TestDamagedTenantGetsAnOwnerAndCanBeDeleted(t *testing.T) {
 	f.copyObjectsExcept("streams/", layout.Snapshot.FormatKey(id), layout.Segment.FormatKey(id))
 	f.destroyCluster()
 
-	require.Equal(t, recovery.StateDamaged, findTenant(f.recoverTarget(), id).State)
+	require.Equal(t, recovery.StateDamaged, findTenant(f.recoverIncompleteTarget(), id).State)
 	f.startRecoveredCluster(1, nil)
 	f.waitUntil(func() error {
 		health, err := f.admin.GetHealth(t.Context())

@@ -129,8 +129,12 @@ func (f *fixture) waitForRounds(store devcluster.StoreInfo, names []string) {
 func (f *fixture) requireExactPrefixes(report recovery.Report) {
 	stateCounts := map[recovery.State]int{}
 	for _, tenant := range report.Tenants {
-		require.NotEqual(f.t, recovery.StateDamaged, tenant.State, tenant.Name)
-		if stateCounts[tenant.State]++; tenant.State == recovery.StateAbsent {
+		if tenant.State == recovery.StateDamaged {
+			// Only a fork whose point a copy lacks has no state.
+			origin, isFork := f.readSourceManifest(tenant.ID).FindOrigin()
+			require.True(f.t, isFork && len(report.UnusableObjects) > 0 && origin.Txid > findTenant(report, origin.Tenant).LastTxid, tenant.Name)
+		}
+		if stateCounts[tenant.State]++; tenant.State == recovery.StateAbsent || tenant.State == recovery.StateDamaged {
 			continue
 		}
 		if history := f.histories[tenant.ID]; len(history) == 0 || history[len(history)-1].Txid < tenant.LastTxid {
@@ -200,7 +204,7 @@ func TestEveryTenantIsAnExactPrefixInACopyThatWasListedAndFetchedUnderLoad(t *te
 	f.copyObjects(f.listSourceKeys())
 	destroyCluster()
 
-	report := f.recoverTarget()
+	report := f.recoverIncompleteTarget()
 	f.startRecoveredCluster(3, nil)
 	f.requireExactPrefixes(report)
 }

@@ -275,7 +275,14 @@ func promoteTarget(ctx context.Context, source, target objectstore.Store) error 
 	if _, err = clusterrecord.Swap(ctx, source, record, frozen); err == nil {
 		_, err = mirror.CopyExact(ctx, source, target)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	mirrored, err := clusterrecord.Read(ctx, target)
+	if err == nil {
+		_, err = clusterrecord.Activate(ctx, target, memoryStoreURL, mirrored, frozen.NewPromotedRecord())
+	}
+	return errors.Join(err, mirror.DeleteMirroredStreams(ctx, target))
 }
 
 func TestCommandsRefuseBucketsThatTheyMustNotChange(t *testing.T) {

@@ -31,6 +31,14 @@ func (f *fixture) recoverTarget() recovery.Report {
 	return report
 }
 
+// recoverIncompleteTarget accepts the loss of any object that the target lacks.
+func (f *fixture) recoverIncompleteTarget() recovery.Report {
+	f.t.Helper()
+	report, err := f.tryRecover("--force", "--accept-loss")
+	require.NoError(f.t, err)
+	return report
+}
+
 // destroyCluster kills the nodes and the emulator of the original.
 func (f *fixture) destroyCluster() {
 	for _, process := range slices.Concat(f.Nodes, f.Stores) {
