@@ -48,7 +48,7 @@ func TestRewindWaitsForFewRoundsOfRequests(t *testing.T) {
 				f.requireSuccess(f.admin.SyncTenant(f.ctx, tenantName))
 				f.requireSuccess(f.admin.CompactTenant(f.ctx, tenantName))
 				f.requireSuccess(f.admin.ExecuteSQL(f.ctx, tenantName, "INSERT INTO items VALUES (1)"))
-				rounds := f.listRounds(func() { f.requireSuccess(restore(f.ctx, tenantName, chain.AtTxid(3))) })
+				rounds := f.listRounds(func() { f.requireSuccess(restore(f.ctx, tenantName, chain.AtTxid(3))) }, "/snapshots/")
 				writeCount := strings.Count(strings.Join(rounds, " "), "write")
 				assert.Equal(f.t, testCase.writeCount, writeCount, rounds)
 				assert.LessOrEqual(f.t, len(rounds)-writeCount, testCase.maxReadCount, rounds)

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -21,8 +22,11 @@ const roundGap = 60 * time.Millisecond
 
 // listRounds returns "write" or "read" for each serial round of store requests that operation waits for.
 // It holds all responses for roundGap from the first, and ignores the periodic requests of the nodes.
-func (f *fixture) listRounds(operation func()) []string {
+// A PUT whose key contains one of backgroundParts gets no response until operation has returned.
+func (f *fixture) listRounds(operation func(), backgroundParts ...string) []string {
 	var rounds []string
+	returned := make(chan struct{})
+	defer close(returned)
 	time.Sleep(time.Minute) // The jobs of earlier operations end.
 	var mutex sync.Mutex
 	var timer *time.Timer
@@ -36,6 +40,10 @@ func (f *fixture) listRounds(operation func()) []string {
 	isPeriodic := regexp.MustCompile(`^($|streams/|nodes/|cluster\.)`).MatchString
 	f.hook.Store(new(storeHook(func(_ *cluster.Machine, method, key string) {
 		if isPeriodic(key) {
+			return
+		}
+		if method == http.MethodPut && slices.ContainsFunc(backgroundParts, func(part string) bool { return strings.Contains(key, part) }) {
+			<-returned
 			return
 		}
 		mutex.Lock()

@@ -93,7 +93,13 @@ func (a actor) checkParentLinks(name string) {
 		a.recorder.reportViolation("tenant_unavailable", "in a recovered cluster: list the generations of %s: %v", name,
 			err)
 	}
+	hasGap := slices.ContainsFunc(generations, func(generation adminapi.Generation) bool { return generation.Reason == manifest.ReasonAcceptedLoss })
+	mayLackTarget := hasGap || len(a.recorder.cloneFaults().Damages) > 0
 	for index := 1; index < len(generations); index++ {
+		if generation := generations[index]; generation.Reason == manifest.ReasonRewind && generation.Superseded && !mayLackTarget {
+			a.recorder.reportViolation("switch_without_snapshot", "generation %s of %s is superseded, although no object was damaged",
+				generation.ID, name)
+		}
 		if !hasExpectedParent(generations[index], generations[:index]) {
 			a.recorder.reportViolation("parent_link", "generation %s of %s has the parent %+v, but the list is %+v",
 				generations[index].ID, name, generations[index].Parent, generations)

@@ -60,6 +60,7 @@
 //     recovered bucket.
 //   - early_expiry: Nothing expires within the retention that the tenant was created with. An unanswered creation
 //     that is never seen live counts as a deletion.
+//   - switch_without_snapshot: Only damage to the store or an accepted loss supersedes the generation of a switch.
 //   - drained_node_has_tenant, parent_link, publication_lag: A drained node owns nothing. Each generation names the
 //     previous one at its base txid, or after an accepted loss the one that holds the last surviving txid. A
 //     healthy cluster publishes a commit within 4 s.
