@@ -90,26 +90,26 @@ func TestSwitchWhoseTargetHasExpiredRebuildsOrListsItsDamagedSnapshot(t *testing
 	for _, isCollected := range []bool{false, true} {
 		t.Run(fmt.Sprint(isCollected), func(t *testing.T) {
 			settings := newSwitchSettings()
-			settings.RewindSwitchBytes, settings.GCGrace = 1, time.Hour
+			settings.RewindSwitchBytes, settings.GCGrace = 1, time.Minute
 			runWithSettings(t, settings, func(f *fixture) {
 				f.createTenant(1)
 				f.commit("CREATE TABLE bulk AS SELECT randomblob(3000) AS content FROM generate_series(1, 40)")
 				for target, count := chain.Txid(3), 0; count < 4; count++ {
 					f.commit("UPDATE bulk SET content = randomblob(3000)")
-					time.Sleep(4 * time.Hour)
+					time.Sleep(2 * time.Minute)
 					undoTxid := f.rewindToTxid(target).UndoTxid
 					f.checksums[undoTxid+1], target = f.checksums[target], undoTxid
 				}
-				f.applyRetention(3 * time.Hour)
+				f.applyRetention(100 * time.Second)
 				var detached []manifest.Rewind
-				for startTime := time.Now(); len(detached) == 0; time.Sleep(time.Minute) {
-					require.Less(f.t, time.Since(startTime), time.Hour)
+				for startTime := time.Now(); len(detached) == 0; time.Sleep(time.Second) {
+					require.Less(f.t, time.Since(startTime), time.Minute)
 					current := f.readManifest()
 					detached = current.ListBypassingRewinds(current.OldestBase().Txid)
 				}
 				rootTxid := detached[0].Base.Txid
-				if isCollected {
-					time.Sleep(100 * time.Minute)
+				if f.applyRetention(time.Hour); isCollected {
+					time.Sleep(3 * settings.GCGrace)
 				}
 				f.damageObjects(emulator.DamageDelete, f.findSnapshotKey(rootTxid))
 				f.requireSuccess(f.admin.VerifyTenant(f.ctx, name))
