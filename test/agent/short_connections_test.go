@@ -69,7 +69,7 @@ func TestScanThatOverlapsTwoConnectionsGivesAStateOfTheFile(t *testing.T) {
 	d.writer.Run("PRAGMA wal_checkpoint(TRUNCATE)")
 	index, err := os.Open(d.path + "-shm")
 	require.NoError(t, err)
-	defer index.Close()
+	t.Cleanup(func() { require.NoError(t, index.Close()) })
 	// The first write to the spool under a reader slot lies between the start of the copy and its only chunk.
 	beforeScan := newBreakpoint(t)
 	var once sync.Once
