@@ -34,7 +34,7 @@ A transaction that changes no page takes no txid. Giving it one would make its k
 
 ## Parents
 
-A key does not identify a parent, since SQLite reuses the highest rowid. For each key that a row gives up or takes, the scan keeps a hash of the first holder and of the last. A parent is the same if it never left, or returned as it was, as after a revert of its deletion. A deletion and an insertion of one rowid in one commit look like an update, so the summary marks them; of any other key they are a `REPLACE` of one row. Looking up each parent in the past state was not built: it reads the store once for each parent, also if no commit touches that table.
+A key does not identify a parent, since SQLite reuses the highest rowid. For each key that a row gives up or takes, the scan keeps a hash of the first holder and of the last. A parent is the same if it never left, or returned as it was, as after a revert of its deletion. A deletion and an insertion of one rowid in one commit look like an update, so the summary marks them. Looking up each parent in the past state was not built: it reads the store once for each parent, also if no commit touches that table.
 
 ## Rebuilt tables
 
@@ -64,14 +64,7 @@ A hidden rowid is reused as soon as a table is emptied. With a declared primary 
 
 ## Search indexes
 
-| Option | Result |
-|-|-|
-| Revert the shadow tables | Any later write conflicts, since segments are shared |
-| Always `rebuild` | Time grows with the table. It adds the rows that a conditional index leaves out, and needs content. |
-| Revert the index's own rows | Exact if all rows of its tables are reverted. With one skipped row, the two disagree. |
-| Copy the triggers' writes to the index into temporary triggers | Right for conditions, expressions and contentless tables, unless a trigger reads other rows |
-
-A revert takes the own rows if that is exact, else the triggers, else a rebuild, and otherwise refuses. The attempts run without those triggers, because `OR IGNORE` would override their `OR REPLACE` and leave a stale row.
+See [Following a search index](search-index-proofs.md). Reverting the shadow tables would make any later write a conflict, since segments are shared.
 
 ## One table
 
@@ -80,13 +73,6 @@ The table is built with its indexes in the temporary database. Under the write l
 Of the 21 s of CPU under the write lock for 2 GB in 4 million rows, the search for orphans took 5. The copy's distinct references are now listed before the lock, and only they are looked up under it. The copy itself takes 14 s, so at a load of 110 a writer still waited for its whole timeout of 30 s, before and after. A shorter pause needs the staged pages linked into the database without SQLite, which was not built.
 
 A dry run first wrote the table and rolled it back, so opening the console's dialog stopped the tenant's writes. It now counts the orphans of the staged copy in a read transaction. The dry run of a revert or a virtual table needs SQLite's own checks of the written rows, so it writes a private copy of its snapshot, without the write lock.
-
-## Table restores in detail
-
-- The search indexes that its triggers maintain go back with it, and others on its content are rebuilt. One that also stores rows of other tables, or whose triggers were added since, is refused. An FTS5 or R-tree table can be restored by itself.
-- `broken_triggers` refer to a table or column that no longer exists. Writes that fire them fail until you restore that too, or drop them.
-- With `new_name`, indexes and triggers get that name as a prefix, and triggers are left out if they write to a search index, are broken, or a cascade could fire them. The copy keeps its foreign keys, so a parent's deletion cascades to it or fails; drop it when you are done.
-- A row of the table or of its children that would lose or lack its parent gives `conflict`. Restore the parents first, or set `allow_orphans`.
 
 ## Times on a development cluster
 

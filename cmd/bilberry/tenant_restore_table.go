@@ -31,9 +31,9 @@ The restore is one new transaction, and the other tables keep their later writes
 	addPointFlags(command)
 	flags := command.Flags()
 	flags.StringVar(&request.Table, "table", "", "the table `NAME`, in place of the second argument")
-	flags.StringVar(&request.NewName, "new-name", "", "create the table as `NAME`")
-	flags.BoolVar(&request.Replace, "replace", false, "drop an existing table of that name, with its later writes")
-	flags.BoolVar(&request.AllowOrphans, "allow-orphans", false, "accept rows whose foreign keys would have no parent")
+	flags.StringVar(&request.NewName, "new-name", "", "create a copy as `NAME`, without foreign keys to other tables")
+	flags.BoolVar(&request.Replace, "replace", false, "drop the live table, with its later writes")
+	flags.BoolVar(&request.AllowOrphans, "allow-orphans", false, "accept rows that would lack or change their parent, and broken triggers")
 	flags.BoolVar(&request.DryRun, "dry-run", false, "only count the rows and check the foreign keys")
 	flags.String("attempt", "", "run at most once for this `ID` and these flags (default with --replace: a random one)")
 	addUndoFlags(command)
@@ -122,7 +122,7 @@ func describeTableRestore(result adminapi.RestoreTableResult) string {
 		}
 	}
 	if result.OrphanCount > 0 {
-		fmt.Fprintf(&text, "Rows without a parent: %d\n", result.OrphanCount)
+		fmt.Fprintf(&text, "Rows without a parent, or with another one: %d\n", result.OrphanCount)
 	}
 	if result.Txid != 0 {
 		fmt.Fprintf(&text, "Committed txid %d. The previous state is txid %d.\n", result.Txid, result.UndoTxid)

@@ -126,9 +126,9 @@ type RestoreTableRequest struct {
 	Table string `json:"table"`
 	// NewName, if not empty, is the name of the restored table.
 	NewName string `json:"new_name,omitempty"`
-	// Replace allows the restore to drop an existing table of that name.
+	// Replace allows the restore to drop the live table. It does not apply to NewName.
 	Replace bool `json:"replace,omitempty"`
-	// AllowOrphans allows the restore to leave rows whose foreign keys have no parent.
+	// AllowOrphans allows the restore to leave rows whose foreign keys have no parent or may have another one, and broken triggers.
 	AllowOrphans bool `json:"allow_orphans,omitempty"`
 	DryRun       bool `json:"dry_run,omitempty"`
 }
@@ -155,7 +155,7 @@ type RestoreTableReport struct {
 	ReplacedRowCount *int64   `json:"replaced_row_count,omitempty"`
 	Indexes          []string `json:"indexes"`
 	Triggers         []string `json:"triggers"`
-	// BrokenTriggers has those of Triggers that refer to a missing table or column, and so fail the writes that fire them.
+	// BrokenTriggers has the triggers, also of other tables, that refer to a missing table or column, and so fail the writes that fire them.
 	BrokenTriggers []string `json:"broken_triggers,omitempty"`
 	// SearchIndexes has the virtual tables that were restored or rebuilt to match the table.
 	SearchIndexes []string `json:"search_indexes"`

@@ -55,7 +55,7 @@ func (t *Tenant) RestoreTable(
 		}
 		defer past.Close()
 		result.Receipt, options.StatementTimeout = adminapi.NewReceipt(past.Position()), t.getUndoTimeout(past)
-		result.RestoreTableReport, result.UndoOutcome, err = undo.RestoreTable(ctx, past, request, options)
+		result.RestoreTableReport, result.UndoOutcome, err = undo.RestoreTable(ctx, past, undoHistory{t}, request, options)
 		return err
 	})
 	return result, err

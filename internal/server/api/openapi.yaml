@@ -1036,7 +1036,7 @@ components:
             table: *string
             new_name: *string
             replace: {type: boolean, description: Drop an existing table of that name.}
-            allow_orphans: {type: boolean, description: Accept rows whose foreign keys would have no parent.}
+            allow_orphans: {type: boolean, description: "Accept rows whose foreign keys would have no parent or may have another one, and broken triggers."}
             dry_run: *boolean
     RestoreTableResult:
       allOf:

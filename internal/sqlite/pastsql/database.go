@@ -28,6 +28,21 @@ func (d *Database) OpenSession(ctx context.Context) (*engine.Session, error) {
 	return d.engine.OpenSession(ctx, true)
 }
 
+// OpenScratchSession starts a maintenance session that may write temporary tables of a few times the size of the state.
+func (d *Database) OpenScratchSession(ctx context.Context) (*engine.Session, error) {
+	const tempBytesPerStateByte = 4
+	session, err := d.engine.OpenSession(ctx, false)
+	if err != nil {
+		return nil, err
+	}
+	tempBytes := tempBytesPerStateByte * int64(d.pages.Position().PageCount) * int64(d.pages.PageSize())
+	if err := session.StartMaintenance(ctx, engine.Maintenance{TempBytes: tempBytes}); err != nil {
+		session.Close()
+		return nil, err
+	}
+	return session, nil
+}
+
 // Close ends the sessions and closes the source.
 func (d *Database) Close() error {
 	d.engine.Close()

@@ -32,6 +32,16 @@ func (p *TablePair) GetLatest() *Table { return cmp.Or(p.After, p.Before) }
 
 func (p *TablePair) getSide(side int) *Table { return [sideCount]*Table{p.Before, p.After}[side] }
 
+// HasSameRoot reports whether both tables have one root page, as after ALTER TABLE.
+func (p *TablePair) HasSameRoot() bool { return p.Before.rootPage == p.After.rootPage }
+
+// HasPassedName reports whether p.Before has been renamed to another of pairs, so that p.After only has its name.
+func (p *TablePair) HasPassedName(pairs []*TablePair) bool {
+	return slices.ContainsFunc(pairs, func(other *TablePair) bool {
+		return other != p && other.After != nil && other.After.rootPage == p.Before.rootPage && mayBeRenamed(p.Before, other.After)
+	})
+}
+
 // SchemaOperation is what happened to an Object.
 type SchemaOperation string
 

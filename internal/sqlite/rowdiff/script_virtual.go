@@ -39,53 +39,13 @@ func (s *script) findShadowTable(virtualTableName, suffix string) *TablePair {
 	return nil
 }
 
-// hasChangedIndex reports whether the FTS5 table with name is selected, and its index or its rows differ.
-func (s *script) hasChangedIndex(ctx context.Context, name string) (bool, error) {
-	for _, suffix := range []string{"data", "docsize", "content"} {
-		if pair := s.findShadowTable(name, suffix); pair != nil && pair.After.VirtualTable != "" {
-			for _, err := range s.diff.ReadTableChanges(ctx, pair) {
-				return true, err
-			}
-		}
-	}
-	return false, nil
-}
-
 func (s *script) checkVirtualTables(ctx context.Context) error {
-	for side, current := range s.diff.states {
-		for _, object := range current.objects {
-			module := object.parseModule()
-			if module == nil {
-				continue
-			}
-			if module.GetStorage() == sqlscript.UnknownStorage && s.isReplaced(object) {
-				return newScriptError("virtual table %q has a module that a tenant lacks; select another table", object.Name)
-			}
-			if module.GetStorage() != sqlscript.ContentlessText && !module.HasFlag("locale") || side == fromSide {
-				continue
-			}
-			if isChanged, err := s.hasChangedIndex(ctx, object.Name); err != nil {
-				return err
-			} else if isChanged {
-				return newScriptError("FTS5 table %q has changed, and is contentless or has locales; select another table", object.Name)
-			}
+	for _, object := range slices.Concat(s.diff.states[fromSide].objects, s.diff.states[toSide].objects) {
+		if module := object.parseModule(); module != nil && module.GetStorage() == sqlscript.UnknownStorage && s.isReplaced(object) {
+			return newScriptError("virtual table %q has a module that a tenant lacks; select another table", object.Name)
 		}
 	}
-	return nil
-}
-
-func (s *script) writeRebuilds(ctx context.Context) error {
-	for _, object := range s.diff.states[toSide].objects {
-		if module := object.parseModule(); module == nil || module.GetStorage() != sqlscript.ExternalText {
-			continue
-		}
-		if isChanged, err := s.hasChangedIndex(ctx, object.Name); err != nil {
-			return err
-		} else if isChanged {
-			s.writeStatement("INSERT INTO ", QuoteIdentifier(object.Name), "(", QuoteIdentifier(object.Name), ") VALUES ('rebuild')")
-		}
-	}
-	return nil
+	return s.checkRebuilds(ctx)
 }
 
 func (s *script) describeVirtualTable(ctx context.Context, name string) (*virtualTable, error) {
@@ -109,8 +69,8 @@ func (s *script) writeShadowChange(ctx context.Context, change *Change) error {
 		return err
 	}
 	switch suffix := chain.FoldName(shadow.Name[len(shadow.VirtualTable)+1:]); {
-	case suffix == "config" && change.After != nil && string(change.After[0].Bytes) != "version":
-		s.writeStatement("INSERT INTO ", table.quotedName, "(", table.quotedName, ", rank) VALUES ", s.formatRow(change.After))
+	case suffix == "config":
+		return s.writeSearchOption(table, change)
 	case suffix == "content" && table.storage == sqlscript.StoredText && change.After != nil:
 		s.writeStatement("REPLACE INTO ", table.quotedName, "(rowid, ", strings.Join(table.columns, ", "), ") VALUES ", s.formatRow(change.After))
 	case suffix == "content" && table.storage == sqlscript.StoredText:

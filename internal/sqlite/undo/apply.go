@@ -45,10 +45,8 @@ func (r *revert) applyStages() adminapi.RevertReport {
 	case !isSettled:
 		r.refuse("the database is unchanged, because each skipped row makes another one violate a constraint; "+
 			"resolve the first conflict by hand, or use restore-table: %s", describeConflicts(report))
-	case plan.refusal != nil:
-		r.setError(plan.refusal)
-	case !r.request.DryRun:
-		r.updateSearchIndexes(plan, tables)
+	default:
+		r.updateSearchIndexes(plan, live, tables)
 		for name, sequence := range r.sequences {
 			if object := live.findObject(name, kindTable); object != nil && hasKeyword(object.sql, "autoincrement") {
 				r.raiseSequence(object.name, sequence)

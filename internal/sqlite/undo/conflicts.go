@@ -34,6 +34,8 @@ func (r *revert) countPendingRows(t *stage) {
 		})
 }
 
+func (t *stage) hasPendingRows() bool { return t.pending.conflictCount < t.rowCount }
+
 func quoteReason(reason adminapi.ConflictReason) string { return "'" + string(reason) + "'" }
 
 func setReason(reason adminapi.ConflictReason) string { return "reason = " + quoteReason(reason) }
@@ -48,6 +50,9 @@ func (r *revert) markChangedRows(t *stage) {
 			condition = fmt.Sprintf("(k.mask & %d = 0 OR %s)", getColumnBit(index), condition)
 		}
 		isUnchanged = append(isUnchanged, condition)
+	}
+	if r.request.ValuesOnly { // The deletion of a row would discard the values of its added columns too.
+		isUnchanged = append(isUnchanged, "(k.operation != 'insert' OR "+buildConjunction(t.listAddedColumnChecks())+")")
 	}
 	isAbsent, isKeyTaken := "t."+quote(t.key[0].name)+" ISNULL", "t."+quote(t.key[0].name)+" NOTNULL"
 	isReused := isKeyTaken
@@ -72,9 +77,17 @@ func (r *revert) markChangedRows(t *stage) {
 	if t.index != nil {
 		r.execute("UPDATE " + t.keys + " SET is_moved = 1 WHERE operation = 'update'")
 	}
-	if t.primaryKey != nil {
-		r.markReplacedRows(t)
+	r.spreadConflicts(t)
+}
+
+// listAddedColumnChecks returns the conditions that the live row t has the default in each column that has been added since.
+func (t *stage) listAddedColumnChecks() (conditions []string) {
+	for _, column := range t.live.columns {
+		if t.findColumn(column.name) < 0 {
+			conditions = append(conditions, "t."+quote(column.name)+" IS "+column.buildDefault()+" COLLATE BINARY")
+		}
 	}
+	return conditions
 }
 
 // assignRowIDs gives a deleted row a new hidden rowid if a row that stays has taken its own.
@@ -135,9 +148,8 @@ func (r *revert) markFailure(failed rowFailure) {
 			ids.addRow([]engine.Value{newInteger(int64(index*64 + bits.TrailingZeros64(word)))})
 		}
 	}
-	if ids.flush(); failed.stage.primaryKey != nil {
-		r.markReplacedRows(failed.stage)
-	}
+	ids.flush()
+	r.spreadConflicts(failed.stage)
 }
 
 func (r *revert) buildReport(stages []*stage) adminapi.RevertReport {

@@ -188,7 +188,7 @@ func (d *tenant) revert(txid chain.Txid, request adminapi.RevertRequest) adminap
 func (d *tenant) restoreTable(txid chain.Txid, request adminapi.RestoreTableRequest) (adminapi.RestoreTableReport, error) {
 	options := d.newOptions()
 	defer options.Session.Close()
-	report, outcome, err := undo.RestoreTable(d.t.Context(), d.images[txid], request, options)
+	report, outcome, err := undo.RestoreTable(d.t.Context(), d.images[txid], d, request, options)
 	d.checkOutcome(outcome, err, request.DryRun)
 	return report, err
 }

@@ -86,8 +86,16 @@ func TestRevertKeepsALaterWriteOfTheSameValues(t *testing.T) {
 func TestRevertKeepsAWriteThatASchemaChangeHides(t *testing.T) {
 	const creation, write = "(id INTEGER PRIMARY KEY, plan TEXT, seen INT, added DEFAULT 0);", downgrade + ", added = 1 WHERE id = 2;"
 	runRevertCases(t, map[string]revertCase{
-		"column added by a rebuild": newRewriteCase("CREATE TABLE n" + creation + "INSERT INTO n SELECT *, 0 FROM c; DROP TABLE c; ALTER TABLE n RENAME TO c;" + write),
-		"column added and dropped":  newRewriteCase("ALTER TABLE c ADD added; ALTER TABLE c ADD other; ALTER TABLE c DROP other;" + write + "ALTER TABLE c DROP added"),
+		"column added by a rebuild": {
+			setup: customers, mistake: downgrade, later: []string{"CREATE TABLE n" + creation + "INSERT INTO n SELECT *, 0 FROM c; DROP TABLE c; ALTER TABLE n RENAME TO c;" + write},
+			query: "SELECT DISTINCT plan FROM c", expected: "'free'", conflicts: []string{`c {"id":1} unverified`, `c {"id":2} rewritten`, `c {"id":3} unverified`},
+		},
+		"table filled under another name": {
+			setup: customers, mistake: downgrade + " WHERE id = 2; DELETE FROM c WHERE id = 3",
+			later: []string{"CREATE TABLE n" + creation + "INSERT INTO n SELECT id, iif(id = 2, 'free', plan), seen, 0 FROM c; DROP TABLE c; ALTER TABLE n RENAME TO c"},
+			query: "SELECT plan FROM c", expected: "'pro'; 'free'; 'pro'", conflicts: []string{`c {"id":2} unverified`},
+		},
+		"column added and dropped": newRewriteCase("ALTER TABLE c ADD added; ALTER TABLE c ADD other; ALTER TABLE c DROP other;" + write + "ALTER TABLE c DROP added"),
 		"column added to too many rows": {
 			setup: sparseRows, mistake: "UPDATE t SET a = 1 WHERE id = 34000", later: []string{"ALTER TABLE t ADD added; UPDATE t SET a = id = 34000, added = 1"},
 			query: "SELECT id FROM t WHERE a", expected: "34000", conflicts: []string{`t {"id":34000} unverified`},
@@ -202,9 +210,14 @@ func TestRevertGivesNoRowToAnotherParent(t *testing.T) {
 			mistake: "DELETE FROM c", later: []string{"DELETE FROM p", "INSERT INTO p VALUES ('A', 2)"},
 			query: "SELECT count(*) FROM c", expected: "0", conflicts: []string{`c {"rowid":1} foreign_key`},
 		},
-		"parent saved with REPLACE": {
+		"key taken in the commit that frees it": {
 			setup:   users + "; CREATE TABLE c(name REFERENCES u); INSERT INTO c VALUES ('ada')",
-			mistake: "DELETE FROM c", later: []string{"REPLACE INTO u VALUES ('ada', 'x')"}, query: "SELECT * FROM c", expected: "'ada'",
+			mistake: "DELETE FROM c", later: []string{"DELETE FROM u WHERE name = 'ada'; INSERT INTO u VALUES ('ada', 'x')"},
+			query: "SELECT count(*) FROM c", expected: "0", conflicts: []string{`c {"rowid":1} foreign_key`},
+		},
+		"parent saved as it was with REPLACE": {
+			setup:   users + "; CREATE TABLE c(name REFERENCES u); INSERT INTO c VALUES ('ada')",
+			mistake: "DELETE FROM c", later: []string{"REPLACE INTO u VALUES ('ada', 'a')"}, query: "SELECT * FROM c", expected: "'ada'",
 		},
 	})
 }
@@ -216,21 +229,23 @@ func TestRevertFollowsRowsThroughARebuild(t *testing.T) {
 	buildRebuild := func(rest string) string {
 		return creation + "INSERT INTO n(name, email) SELECT name, email FROM u " + rest + "; DROP TABLE u; ALTER TABLE n RENAME TO u"
 	}
+	merging := adminapi.RevertRequest{MergeColumns: true}
 	runRevertCases(t, map[string]revertCase{
-		"no conflict": {setup: setup, mistake: mistake, later: []string{buildRebuild("ORDER BY name DESC")}, query: query, expected: "'bcde'"},
+		"no conflict": {setup: setup, mistake: mistake, request: merging, later: []string{buildRebuild("ORDER BY name DESC")}, query: query, expected: "'bcde'"},
 		"original renamed first": {
-			setup: setup, mistake: mistake, query: query, expected: "'bcde'",
+			setup: setup, mistake: mistake, request: merging, query: query, expected: "'bcde'",
 			later: []string{"ALTER TABLE u RENAME TO old; CREATE TABLE u(name TEXT PRIMARY KEY, email UNIQUE); INSERT INTO u SELECT name, email FROM old; DROP TABLE old"},
 		},
 		"writes on both sides": {
-			setup: setup, mistake: mistake, query: query, expected: "'bCDe'", conflicts: []string{`u {"name":"cy"} rewritten`, `u {"name":"di"} changed`},
+			setup: setup, mistake: mistake, query: query, expected: "'bCDEf'",
+			conflicts: []string{`u {"name":"cy"} rewritten`, `u {"name":"di"} changed`, `u {"name":"ed"} unverified`, `u {"name":"fay"} unverified`},
 			later: []string{
 				"UPDATE u SET email = 'C' WHERE name = 'cy'", "CREATE TABLE other(a)", buildRebuild(""),
 				"UPDATE u SET email = 'x' WHERE name = 'di'", "UPDATE u SET email = 'D' WHERE name = 'di'",
 			},
 		},
 		"row left out": {
-			setup: setup, mistake: mistake, later: []string{buildRebuild("WHERE name != 'cy'")},
+			setup: setup, mistake: mistake, request: merging, later: []string{buildRebuild("WHERE name != 'cy'")},
 			query: query, expected: "'bde'", conflicts: []string{`u {"name":"cy"} changed`},
 		},
 		"update between two rebuilds": {

@@ -3,6 +3,7 @@ package undo
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -56,12 +57,16 @@ const (
 	maxSlowRoundCount = 3
 )
 
+var errBusyHistory = errors.New("it commits faster than its commits are compared")
+
 // historyScan marks the staged rows that later commits have written. Their current values do not
 // show a row that was written and then set back, or one that was deleted and inserted again.
 type historyScan struct {
 	*revert
 	history History
-	memory  *resource.Reservation
+	// skippingOption is the field of the request that makes the scan unnecessary.
+	skippingOption string
+	memory         *resource.Reservation
 
 	// followedStages and followedKeys are what the commits are compared for.
 	followedStages []*stage
@@ -89,8 +94,8 @@ type loggedCommit struct {
 	isUnrelated bool
 }
 
-func (r *revert) newHistoryScan(history History) *historyScan {
-	return &historyScan{revert: r, history: history, memory: r.options.Memory.NewReservation(r.options.Engine.Owner)}
+func (r *revert) newHistoryScan(history History, skippingOption string) *historyScan {
+	return &historyScan{revert: r, history: history, skippingOption: skippingOption, memory: r.options.Memory.NewReservation(r.options.Engine.Owner)}
 }
 
 // start precedes the comparison of the later commits.
@@ -133,7 +138,7 @@ func (h *historyScan) close() {
 }
 
 func (h *historyScan) isNeeded() bool {
-	return h.err == nil && !h.request.ValuesOnly && len(h.stages) > 0
+	return h.err == nil && !h.request.ValuesOnly && len(h.stages)+len(h.keys) > 0
 }
 
 // catchUp compares the commits so far while writers go on, until few remain for finish.
@@ -155,8 +160,8 @@ func (h *historyScan) catchUp() {
 		case duration <= shortRoundDuration || slowRoundCount > 0 && duration <= maxRoundDuration:
 			return
 		case slowRoundCount >= maxSlowRoundCount:
-			h.setError(failure.Errorf(failure.Unavailable, "the database is unchanged, because it commits faster than a revert "+
-				"compares the commits; repeat the call later, or set values_only"))
+			h.setError(failure.Errorf(failure.Unavailable, "the database is unchanged, because %w; repeat the call later, or set %s",
+				errBusyHistory, h.skippingOption))
 		}
 	}
 }
@@ -194,6 +199,7 @@ func (h *historyScan) compareThrough(lastTxid chain.Txid) {
 			break
 		}
 		if h.compareRecords(from); h.err == nil {
+			h.addLaterTables(to, commitlog.Changes{})
 			// The diff compares whole tables if the checksums show that pages are missing from its list.
 			h.setError(explainHistoryError(h.compareStoredCommit(loggedCommit{position: chain.Position{Txid: to}, isRestore: true})))
 		}
@@ -230,6 +236,7 @@ func (h *historyScan) compareRecords(lastTxid chain.Txid) {
 		}
 		commit.changes, _ = commitlog.DecodeChanges(record.Summary.Changes)
 		commit.position, commit.isRestore, commit.isUnrelated = record.Position, commitlog.IsRestore(record.Summary.Changes), h.isUnrelated(commit.changes)
+		h.addLaterTables(record.Txid, commit.changes)
 		summaryPageCount := decodedSummaryFactor * len(record.Summary.Changes) / h.current.PageSize()
 		h.window, h.windowPageCount = append(h.window, commit), h.windowPageCount+len(commit.pages)+summaryPageCount
 		if h.windowPageCount >= windowLimit {
@@ -243,8 +250,12 @@ func (h *historyScan) compareRecords(lastTxid chain.Txid) {
 	}
 }
 
+func isHistoryLost(err error) bool {
+	return failure.IsDamage(err) || failure.CodeOf(err) == failure.PointExpired
+}
+
 func explainHistoryError(err error) error {
-	if code := failure.CodeOf(err); failure.IsDamage(err) || code == failure.PointExpired {
+	if isHistoryLost(err) {
 		explained := failure.From(err)
 		explained.Message = "the later commits cannot be read, so set values_only to compare only the current rows: " + explained.Message
 		return explained
@@ -260,7 +271,9 @@ func (h *historyScan) isUnrelated(changes commitlog.Changes) bool {
 	}
 	return len(changes.Tables) > 0 && !changes.IsSchemaChanged &&
 		!slices.ContainsFunc(h.followedStages, func(t *stage) bool { return t.index != nil || isCounted(t.name) }) &&
-		!slices.ContainsFunc(h.followedKeys, func(p *followedKey) bool { return !p.isLost && isCounted(p.table) })
+		!slices.ContainsFunc(h.followedKeys, func(p *followedKey) bool {
+			return !p.isLost && isCounted(p.table) && (p.moves == nil || p.moves.mayOccurIn(changes))
+		})
 }
 
 func (c loggedCommit) isLarge() bool { return len(c.patches) < len(c.pages) }
@@ -354,7 +367,7 @@ func (h *historyScan) markLeafChanges(changes [][]rowdiff.Change, commit loggedC
 		for _, change := range changes[len(h.followedStages)+index] {
 			p.addChange(change, commit.position.Txid, rewrites)
 		}
-		p.finishCommit()
+		p.finishCommit(commit)
 	}
 }
 
@@ -378,7 +391,7 @@ func (h *historyScan) compareStates(next chain.PageSource, commit loggedCommit) 
 	pairs, txid := diff.ListTables(), commit.position.Txid
 	var followedPairs []*rowdiff.TablePair
 	for _, t := range h.followedStages {
-		pair, counts := h.findPair(t, pairs, txid), findCounts(commit.changes, t.name)
+		pair, counts := h.findPair(t, pairs, commit), findCounts(commit.changes, t.name)
 		switch followedPairs = append(followedPairs, pair); {
 		case pair == nil:
 			return nil // The revert is refused.
@@ -387,26 +400,26 @@ func (h *historyScan) compareStates(next chain.PageSource, commit loggedCommit) 
 		case !diff.MayDiffer(pair):
 		case t.mayBeRebuilt(counts):
 			h.followRebuild(t, diff, pair, txid)
-			if counts.Updated > 0 { // The listed rowids may be those of any copy.
-				h.markUnverified(t, txid)
-			}
+			h.markUnverified(t, txid)
 		default:
 			h.markLaterChanges(t, diff, pair, next)
 		}
-		if h.checkIncompleteRewrites(t, commit); counts.IsSchemaChanged && hasUpdatedCopy(commit.changes, pairs) {
+		h.checkConversion(t, diff, pair, commit)
+		if h.checkIncompleteRewrites(t, commit); mayBeCopied(commit.changes, t.name, pairs) {
 			h.markUnverified(t, txid)
 		}
 	}
 	h.followedKeys = slices.DeleteFunc(slices.Clone(h.followedKeys), func(p *followedKey) bool {
 		pair := p.followSchema(pairs)
 		if pair == nil {
+			p.events.flush()
 			return true
 		}
 		if followedPairs = append(followedPairs, pair); diff.MayDiffer(pair) {
 			rewrites := commit.findRewrites(p.table)
 			h.visitChanges(diff, pair, func(change rowdiff.Change) { p.addChange(change, txid, rewrites) })
 		}
-		p.finishCommit()
+		p.finishCommit(commit)
 		return false
 	})
 	if !slices.ContainsFunc(h.followedStages, (*stage).isSpatial) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/format/commitlog"
 	"bilberry.dev/bilberry/internal/sqlite/rowdiff"
 )
 
@@ -17,9 +18,9 @@ type laterLayout struct {
 	primaryKey []int
 }
 
-// findPair refuses the revert if the commit txid leaves no way to follow the rows of t.
-func (h *historyScan) findPair(t *stage, pairs []*rowdiff.TablePair, txid chain.Txid) *rowdiff.TablePair {
-	name := t.name
+// findPair refuses the revert if commit leaves no way to follow the rows of t.
+func (h *historyScan) findPair(t *stage, pairs []*rowdiff.TablePair, commit loggedCommit) *rowdiff.TablePair {
+	name, txid := t.name, commit.position.Txid
 	if t.isSpatial() {
 		name += "_node"
 	} else if t.index != nil {
@@ -28,18 +29,32 @@ func (h *historyScan) findPair(t *stage, pairs []*rowdiff.TablePair, txid chain.
 	position := slices.IndexFunc(pairs, func(pair *rowdiff.TablePair) bool {
 		return pair.Before != nil && pair.After != nil && isSameName(pair.Before.Name, name) && isSameName(pair.After.Name, name)
 	})
-	if position < 0 {
+	if position < 0 || t.index == nil && pairs[position].HasPassedName(pairs) {
 		h.refuseTable(t, fmt.Sprintf("txid %d dropped or renamed it, or changed its key", txid))
 		return nil
 	}
 	pair := pairs[position]
-	for index := 0; pair.Before.SQL != pair.After.SQL && index < len(t.columns); index++ {
-		if t.locateColumn(pair.After, index) < 0 {
+	if pair.Before.SQL == pair.After.SQL {
+		return pair
+	}
+	counts, isInPlace := findCounts(commit.changes, t.name), pair.HasSameRoot()
+	if commit.changes.HasRowCounts {
+		isInPlace = (counts.Inserted == 0 || counts.Deleted == 0) && (isInPlace || counts.Inserted+counts.Deleted == 0) && !mayBeCopied(commit.changes, t.name, pairs)
+	}
+	for index := range t.columns {
+		if column := t.locateColumn(pair.After, index); column < 0 || pair.BeforeColumns[column] < 0 || isInPlace && hasTakenName(pair, column) {
 			h.refuseTable(t, fmt.Sprintf("txid %d dropped or renamed its column %.100q", txid, t.columns[index].name))
 			return nil
 		}
 	}
 	return pair
+}
+
+// hasTakenName reports whether the column of pair.After at position is another than the one that had its name.
+// ALTER TABLE adds columns only at the end, so one that stays follows no other columns than before.
+func hasTakenName(pair *rowdiff.TablePair, position int) bool {
+	former := pair.BeforeColumns[position]
+	return position > former || slices.ContainsFunc(pair.BeforeColumns[:position], func(earlier int) bool { return earlier > former })
 }
 
 // locateColumn returns the position of t.columns[index] in a later definition of t or of its content table, or -1.
@@ -122,4 +137,34 @@ func (l laterLayout) findChangedColumns(change rowdiff.Change, mergesColumns boo
 		mask |= bit | otherColumnBit
 	}
 	return mask
+}
+
+// tableSet is a subset of the tables of a schema, by folded name. If isUnknown is set, it may lack any.
+type tableSet struct {
+	names     map[string]bool
+	isUnknown bool
+}
+
+func newTableSet(objects schema) tableSet {
+	set := tableSet{names: map[string]bool{}}
+	for _, object := range objects {
+		set.names[chain.FoldName(object.table)] = false
+	}
+	return set
+}
+
+func (s tableSet) mayContain(name string) bool { return s.isUnknown || s.names[chain.FoldName(name)] }
+
+// addLaterTables adds the tables of the commit txid to h.laterTables, unless it is one of the reverted commits.
+func (h *historyScan) addLaterTables(txid chain.Txid, changes commitlog.Changes) {
+	if txid <= h.after.getTxid() {
+		return
+	}
+	h.laterTables.isUnknown = h.laterTables.isUnknown || !changes.HasRowCounts
+	for _, table := range changes.Tables {
+		name := chain.FoldName(table.Name)
+		if _, existed := h.laterTables.names[name]; existed {
+			h.laterTables.names[name] = true
+		}
+	}
 }

@@ -11,9 +11,6 @@ import (
 	"bilberry.dev/bilberry/internal/sqlite/rowdiff"
 )
 
-// maxHeldKeyEvents bounds the deletions and insertions of one commit that wait for their counterpart.
-const maxHeldKeyEvents = 4096
-
 // followedKey follows the columns on one side of a foreign key through commits, since the row that has a key now may
 // not be the parent that had it.
 //
@@ -31,13 +28,16 @@ type followedKey struct {
 	columns []string
 	// isLost is set once the key cannot be followed.
 	isLost bool
+	// isIncomplete is set if it was lost because commits could not be read.
+	isIncomplete bool
+
+	// moves, if not nil, takes the changes in place of the temporary table.
+	moves *keyMoves
 
 	keys   string
 	events batch
 	// before and after locate the columns on both sides of the current commit.
 	before, after keyLayout
-	// held has events of the current commit by the hash of their key.
-	held map[int64]keyEvent
 }
 
 // keySide is one of the two tables of a foreign key.
@@ -58,23 +58,14 @@ func (s keySide) selectColumns(key engine.ForeignKey) (table string, columns []s
 // keyLayout has the positions of the key, and of all columns that the table has had throughout.
 type keyLayout struct{ key, row []int }
 
-type keyEvent struct {
-	// values has the key, former_hash, latest_hash and txid.
-	values     []engine.Value
-	isDeletion bool
-}
-
 // changesReference reports whether the revert of t can make a row refer to a parent through columns.
 func (t *stage) changesReference(columns []string) bool {
 	return t.index == nil && (t.hasDeletions || t.updatedMask&t.findMask(columns) != 0)
 }
 
-// mayReassignKey reports whether the reverted commits may have passed the key in columns from one row of t to another.
-// A row that took the id of a deleted one is staged as its update.
-func (t *stage) mayReassignKey(columns []string) bool {
-	return t.hasDeletions && t.hasInsertions || t.updatedMask&t.findMask(columns) != 0 ||
-		t.updatedMask != 0 && len(columns) == len(t.key) && slices.ContainsFunc(columns, func(name string) bool { return isSameName(name, t.key[0].name) })
-}
+// mayReassignKey reports whether the reverted commits may have passed a key from one row of t to another.
+// A row that took the rowid of a deleted one is staged as its update.
+func (t *stage) mayReassignKey() bool { return t.hasDeletions && t.hasInsertions || t.updatedMask != 0 }
 
 // followParents selects the keys to follow, and compares the reverted commits for those that need it.
 // It takes the foreign keys of those commits, and any that have been added since.
@@ -85,7 +76,7 @@ func (h *historyScan) followParents() {
 	var rangeKeys []*followedKey
 	for _, key := range keys {
 		child, parent := findStage(h.stages, key.Child), findStage(h.stages, key.Parent)
-		isReassigned, isReferenced := parent != nil && parent.mayReassignKey(key.ParentColumns), child != nil && child.changesReference(key.ChildColumns)
+		isReassigned, isReferenced := parent != nil && parent.mayReassignKey(), child != nil && child.changesReference(key.ChildColumns)
 		if !isReassigned && !isReferenced {
 			continue
 		}
@@ -100,7 +91,7 @@ func (h *historyScan) followParents() {
 	for _, key := range keys {
 		p := findFollowedKey(h.keys, parentSide, key)
 		parent := findStage(h.stages, key.Parent)
-		if parent == nil || !parent.mayReassignKey(key.ParentColumns) || p != nil && h.queryInteger("SELECT EXISTS ("+p.selectReassigned()+")") == 0 {
+		if parent == nil || !parent.mayReassignKey() || p != nil && h.queryInteger("SELECT EXISTS ("+p.selectReassigned()+")") == 0 {
 			continue
 		}
 		h.reassignedParents = append(h.reassignedParents, parent)
@@ -130,9 +121,13 @@ func (r *revert) addFollowedKey(side keySide, key engine.ForeignKey) *followedKe
 	if findFollowedKey(r.keys, side, key) != nil {
 		return nil
 	}
+	return r.newFollowedKey(side, key)
+}
+
+func (r *revert) newFollowedKey(side keySide, key engine.ForeignKey) *followedKey {
 	table, columns := side.selectColumns(key)
 	p := &followedKey{
-		side: side, table: table, columns: slices.Clone(columns), keys: "temp." + quote(fmt.Sprint("bilberry followed ", len(r.keys))), held: map[int64]keyEvent{},
+		side: side, table: table, columns: slices.Clone(columns), keys: "temp." + quote(fmt.Sprint("bilberry followed ", len(r.keys))),
 	}
 	r.keys = append(r.keys, p)
 	names := joinNames("", listNumberedNames("k", len(p.columns)))
@@ -178,15 +173,17 @@ func (p *followedKey) followSchema(pairs []*rowdiff.TablePair) *rowdiff.TablePai
 
 // addChange records what one change of the commit txid did to the key. rewrites is nil if the commit lists none.
 func (p *followedKey) addChange(change rowdiff.Change, txid chain.Txid, rewrites *commitlog.Rewrites) {
+	if p.moves != nil {
+		p.moves.addChange(change)
+		return
+	}
 	table := change.Table.After
 	if slices.ContainsFunc(p.after.key, func(position int) bool { return table.Columns[position].IsVirtual }) {
 		p.isLost = true // A diff does not compute it.
 		return
 	}
-	// SQLite reuses a rowid by itself. An application that deletes and inserts another key in one commit means one row.
-	isRowID := table.HasRowID && len(p.after.key) == 1 && table.Key[0].Column == p.after.key[0]
 	if change.Operation == rowdiff.Update && hashValues(change.Before, p.before.key) == hashValues(change.After, p.after.key) &&
-		(!isRowID || !mayBeReplaced(change.Key[0].Integer, rewrites)) {
+		!mayBeReplaced(change, rewrites) {
 		return
 	}
 	for side, layout := range [2]keyLayout{p.before, p.after} {
@@ -194,46 +191,29 @@ func (p *followedKey) addChange(change rowdiff.Change, txid chain.Txid, rewrites
 		if row == nil || slices.ContainsFunc(layout.key, func(position int) bool { return row[position].Type == engine.Null }) {
 			continue
 		}
-		event := keyEvent{isDeletion: side == 0}
+		var event []engine.Value
 		for _, position := range layout.key {
-			event.values = append(event.values, row[position])
+			event = append(event, row[position])
 		}
 		var hashes [2]engine.Value
 		hashes[side] = newInteger(hashValues(row, layout.row))
-		event.values = append(event.values, hashes[0], hashes[1], newInteger(int64(txid)))
-		if isRowID || p.side == childSide || change.Operation == rowdiff.Update {
-			p.events.addRow(event.values)
-		} else {
-			p.holdEvent(hashValues(row, layout.key), event)
-		}
+		p.events.addRow(append(event, hashes[0], hashes[1], newInteger(int64(txid))))
 	}
 }
 
-func mayBeReplaced(rowID int64, rewrites *commitlog.Rewrites) bool {
+// mayBeReplaced reports whether an update may be the deletion of one row, and the insertion of another under its rowid or key.
+func mayBeReplaced(change rowdiff.Change, rewrites *commitlog.Rewrites) bool {
+	key := getListedKey(change.Table.After, change.After, change.Key)
 	return rewrites == nil || rewrites.IsIncomplete || slices.ContainsFunc(rewrites.Ranges, func(keys commitlog.KeyRange) bool {
-		return keys.IsReplaced && keys.First <= rowID && rowID <= keys.Last
+		return keys.IsReplaced && keys.First <= key && key <= keys.Last
 	})
 }
 
-// holdEvent drops a deletion and an insertion of one key.
-func (p *followedKey) holdEvent(keyHash int64, event keyEvent) {
-	switch held, isHeld := p.held[keyHash]; {
-	case isHeld && held.isDeletion != event.isDeletion:
-		delete(p.held, keyHash)
-	case isHeld || len(p.held) >= maxHeldKeyEvents:
-		p.events.addRow(event.values)
-	default:
-		p.held[keyHash] = event
-	}
-}
-
 // finishCommit follows the last addChange of a commit.
-func (p *followedKey) finishCommit() {
-	for _, event := range p.held {
-		p.events.addRow(event.values)
+func (p *followedKey) finishCommit(commit loggedCommit) {
+	if p.before = p.after; p.moves != nil {
+		p.moves.finishCommit(commit)
 	}
-	clear(p.held)
-	p.before = p.after
 }
 
 func (p *followedKey) selectKeys() string {

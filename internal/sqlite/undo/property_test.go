@@ -70,6 +70,8 @@ type randomHistory struct {
 	rewrites map[chain.Txid]rowSet
 	// lastGeneratedTxid is the latest txid that a generated transaction has made or followed. The rows that it rewrites are unknown.
 	lastGeneratedTxid chain.Txid
+	// lastRebuildTxid is the latest commit that has copied a table under another name.
+	lastRebuildTxid chain.Txid
 }
 
 func newRandomHistory(t *testing.T, seed uint64, options sqlgen.RichOptions) *randomHistory {
@@ -214,7 +216,8 @@ func (h *randomHistory) checkRevert(counters *revertCounters) {
 	for _, conflict := range report.Conflicts {
 		isConstraint := conflict.Reason == adminapi.ConflictConstraint || conflict.Reason == adminapi.ConflictForeignKey
 		mayBeRewritten := conflict.Reason == adminapi.ConflictRewritten && (hasCommonKey(reverted, rewritten) || h.lastGeneratedTxid >= last)
-		require.True(h.t, isConstraint || hasOverlap || mayBeRewritten, "%s %s: %s", conflict.Table, conflict.Key, conflict.Reason)
+		isRebuilt := conflict.Reason == adminapi.ConflictUnverified && h.lastRebuildTxid > last
+		require.True(h.t, isConstraint || hasOverlap || mayBeRewritten || isRebuilt, "%s %s: %s", conflict.Table, conflict.Key, conflict.Reason)
 	}
 }
 
@@ -264,13 +267,16 @@ func TestRevertFollowsPrimaryKeysAcrossHiddenRowIDs(t *testing.T) {
 				for _, inserted := range h.random.Perm(8)[:5] {
 					reload += fmt.Sprintf("; INSERT INTO tags VALUES (%d, %d)", inserted, version)
 				}
-				h.commit([]string{
+				sql := []string{
 					reload, fmt.Sprintf("REPLACE INTO tags VALUES (%d, %d)", name, version), fmt.Sprintf("DELETE FROM tags WHERE name = %d", name),
 					fmt.Sprintf("UPDATE tags SET version = %d WHERE name = %d", version, name),
 					fmt.Sprintf("UPDATE OR IGNORE tags SET name = %d WHERE name = %d", h.random.IntN(8), name),
 					"CREATE TABLE copy(name TEXT PRIMARY KEY, version); INSERT INTO copy SELECT name, version FROM tags ORDER BY name % 3, name; " +
 						"DROP TABLE tags; ALTER TABLE copy RENAME TO tags",
-				}[h.random.IntN(6)])
+				}[h.random.IntN(6)]
+				if txid := h.commit(sql); strings.HasPrefix(sql, "CREATE") {
+					h.lastRebuildTxid = txid
+				}
 				h.recordRows()
 				h.lastGeneratedTxid = chain.Txid(len(h.images) - 1)
 			}

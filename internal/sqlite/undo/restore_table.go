@@ -2,7 +2,6 @@ package undo
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -10,7 +9,6 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/progress"
-	"bilberry.dev/bilberry/internal/sqlite/engine"
 	"bilberry.dev/bilberry/internal/sqlite/rowdiff"
 	"bilberry.dev/bilberry/internal/sqlite/sqlscript"
 )
@@ -21,6 +19,7 @@ type tableRestore struct {
 	options Options
 	request adminapi.RestoreTableRequest
 	past    *pastState
+	history History
 
 	// source is the table in past, and target its name in the live database.
 	source schemaObject
@@ -32,17 +31,24 @@ type tableRestore struct {
 	copies map[string]*tableCopy
 	// references has the temporary table of stageReferences for each identifyForeignKey.
 	references map[string]string
-	report     adminapi.RestoreTableReport
+	// restoredReferences has the foreign keys whose parents must not change.
+	restoredReferences []*restoredReference
+	// indexProofs has the results of readIndexProofs by the definition of each index.
+	indexProofs map[string]indexProofs
+	// brokenTriggers has the triggers of other tables that failed before the restore.
+	brokenTriggers []string
+	report         adminapi.RestoreTableReport
 }
 
-// RestoreTable creates a table of past in the live database. It ignores request.Point.
+// RestoreTable creates a table of past in the live database. history has the commits since. It ignores request.Point.
 func RestoreTable(
-	ctx context.Context, past chain.PageSource, request adminapi.RestoreTableRequest, options Options,
+	ctx context.Context, past chain.PageSource, history History, request adminapi.RestoreTableRequest, options Options,
 ) (adminapi.RestoreTableReport, adminapi.UndoOutcome, error) {
 	r := &tableRestore{
-		session: startLiveSession(ctx, options, request.DryRun, past), options: options, request: request,
+		session: startLiveSession(ctx, options, request.DryRun, past), options: options, request: request, history: history,
 		past: openPastState(ctx, past, options), copies: map[string]*tableCopy{}, references: map[string]string{},
-		report: adminapi.RestoreTableReport{Indexes: []string{}, Triggers: []string{}, SearchIndexes: []string{}},
+		indexProofs: map[string]indexProofs{},
+		report:      adminapi.RestoreTableReport{Indexes: []string{}, Triggers: []string{}, SearchIndexes: []string{}},
 	}
 	defer r.past.close()
 	if r.setError(r.past.err); r.err == nil {
@@ -53,22 +59,27 @@ func RestoreTable(
 	}
 	// The plan is made again under the write lock. This one refuses early, and selects what to stage.
 	plan := r.makePlan(r.readSchema("main"))
+	r.recordBrokenWrites(plan.live)
+	r.readIndexProofs(plan)
 	r.stageTables(plan)
 	attached := r.listAttachedObjects()
 	r.setError(r.past.err)
+	if r.sourceIndex == nil && !request.DryRun {
+		r.stageReferences()
+	}
+	scan := r.followReferences()
+	defer scan.close()
 
 	if request.DryRun && r.sourceIndex == nil {
 		r.execute("BEGIN")
-		r.previewTable(r.makePlan(r.readSchema("main")), attached)
-		outcome, err := r.finishWrite(r.getTxid(), true)
+		undoTxid := r.getTxid()
+		r.previewTable(r.makeCheckedPlan(scan, undoTxid, attached), attached)
+		outcome, err := r.finishWrite(undoTxid, true)
 		return r.report, outcome, err
-	}
-	if r.sourceIndex == nil {
-		r.stageReferences()
 	}
 	undoTxid := r.beginWrite()
 	progress.Report(ctx, "write", 0, 0)
-	r.writeTable(r.makePlan(r.readSchema("main")), attached)
+	r.writeTable(r.makeCheckedPlan(scan, undoTxid, attached), attached)
 	outcome, err := r.finishWrite(undoTxid, request.DryRun)
 	return r.report, outcome, err
 }
@@ -81,7 +92,7 @@ func (r *tableRestore) selectSource() {
 	}
 	r.source, r.target, r.pastIndexes = *source, source.name, r.past.schema.listSearchIndexes()
 	if r.request.NewName != "" && !isSameName(r.request.NewName, source.name) {
-		r.target = r.request.NewName
+		r.target, source.sql = r.request.NewName, source.removeForeignKeys()
 	}
 	r.report.Table, r.sourceIndex = r.target, findSearchIndex(r.pastIndexes, source.name)
 	switch index := r.sourceIndex; {
@@ -114,48 +125,16 @@ func (r *tableRestore) makePlan(live schema) restorePlan {
 		r.refuse("%.100q is the name of an existing %s; choose another new_name", r.target, other.kind)
 	case owner != nil && !isSameName(owner.name, r.target):
 		r.refuse("table %.100q is a part of the virtual table %.100q; choose another new_name", r.target, owner.name)
+	case plan.replaced != nil && r.isRenamed():
+		r.refuse("table %.100q exists, and replace drops only the table that is restored, %.100q; choose another new_name, or drop it first", r.target, r.source.name)
 	case plan.replaced != nil && !r.request.Replace:
 		r.refuse("table %.100q exists; set replace to drop it, or new_name to keep it", r.target)
 	case owner != nil && len(owner.writers) > 0 && (r.sourceIndex == nil || r.sourceIndex.kind != sqlscript.ExternalText):
 		r.refuse("the triggers of table %.100q maintain %.100q, which would no longer match it; restore that table, or set new_name",
 			owner.writers[0].table, owner.name)
-	case r.sourceIndex != nil && r.sourceIndex.kind == sqlscript.ExternalText && !r.sourceIndex.isRebuildable(r.past.schema):
-		r.refuse("the search index %.100q holds only some rows of table %.100q, which may have changed; restore that table",
-			r.source.name, r.sourceIndex.content)
 	}
-	for _, index := range r.pastIndexes {
-		if !r.isRenamed() && index.isWrittenBy(r.source.name) {
-			r.planPastIndex(&plan, index, findSearchIndex(liveIndexes, index.name))
-		}
-	}
-	for _, index := range liveIndexes {
-		isCopied := findSearchIndex(plan.copiedIndexes, index.name) != nil
-		switch isPlanned := isCopied || slices.Contains(plan.rebuiltIndexes, index.name); {
-		case isPlanned || index == owner:
-		case index.isWrittenBy(r.target):
-			r.refuse("the triggers of table %.100q maintain the search index %.100q, and those at txid %d do not; drop them first, or set new_name",
-				r.target, index.name, r.past.getTxid())
-		case index.hasContentFrom(live, r.target):
-			plan.rebuiltIndexes = append(plan.rebuiltIndexes, index.name)
-		}
-	}
+	r.planSearchIndexes(&plan, liveIndexes, owner)
 	return plan
-}
-
-// planPastIndex plans for an index that the restored triggers write to. current is nil if it no longer exists.
-func (r *tableRestore) planPastIndex(plan *restorePlan, past, current *searchIndex) {
-	isUnchanged := current != nil && current.sql == past.sql
-	isOnlySource := past.isWrittenOnlyBy(r.source.name) && (current == nil || current.isWrittenOnlyBy(r.source.name)) &&
-		(past.kind != sqlscript.ExternalText || isSameName(past.content, r.source.name)) && past.kind != sqlscript.UnknownStorage
-	switch isNameFree := plan.live.findObject(past.name, kindTable, kindView, kindIndex) == nil; {
-	case isOnlySource && (isUnchanged || isNameFree):
-		plan.copiedIndexes = append(plan.copiedIndexes, past)
-	case isUnchanged && past.isRebuildable(r.past.schema):
-		plan.rebuiltIndexes = append(plan.rebuiltIndexes, current.name)
-	default:
-		r.refuse("the search index %.100q cannot go back with table %.100q, because it has been redefined or also holds rows of "+
-			"other tables; set new_name", past.name, r.source.name)
-	}
 }
 
 // stageTables copies the rows of the past state into the temporary database.
@@ -188,69 +167,29 @@ func (r *tableRestore) stagePastTable(name string) {
 
 // listAttachedObjects returns the staged table with its indexes and triggers, whose statements use the target's name.
 func (r *tableRestore) listAttachedObjects() schema {
-	triggers := r.past.schema.listAttached(kindTrigger, r.source.name)
-	if r.sourceIndex != nil || r.err != nil {
+	switch {
+	case r.sourceIndex != nil || r.err != nil:
 		return nil
+	case r.isRenamed():
+		return r.renameStagedTable()
 	}
-	if !r.isRenamed() {
-		for _, object := range triggers {
-			// A search index may return with the table.
-			if parsed := parseTrigger(object); !r.writesSearchIndex(parsed) && r.isBroken(parsed) {
-				r.report.BrokenTriggers = append(r.report.BrokenTriggers, object.name)
-			}
-		}
-		return slices.Concat(schema{r.source}, r.past.schema.listAttached(kindIndex, r.source.name), triggers)
-	}
-	// A change to a second copy of the rows must not reach the search index of the first. A change to
-	// a parent reaches both copies, and must not have the effects of their triggers twice.
-	cascadedEvents := r.past.listCascadedEvents(r.source.name)
-	for _, object := range triggers {
-		parsed := parseTrigger(object)
-		if !r.writesSearchIndex(parsed) && !slices.Contains(cascadedEvents, parsed.event) && !r.isBroken(parsed) {
-			r.execute(parsed.buildTemporary())
-		}
-	}
-	r.execute("ALTER TABLE temp." + quote(r.source.name) + " RENAME TO " + quote(r.target))
-	r.copies[r.source.name].stagedName = r.target
-	renamed := r.readSchema("temp")
-	for _, object := range renamed.listAttached(kindTrigger, r.target) {
-		r.execute("DROP TRIGGER temp." + quote(object.name))
-	}
-	return renamed
+	return slices.Concat(schema{r.source}, r.past.schema.listAttached(kindIndex, r.source.name), r.past.schema.listAttached(kindTrigger, r.source.name))
 }
 
-func (r *tableRestore) writesSearchIndex(t *trigger) bool {
-	return slices.ContainsFunc(r.pastIndexes, func(index *searchIndex) bool { return len(t.listStatements(index.name)) > 0 })
+// makeCheckedPlan is makePlan in the transaction, after the last commit that scan has to compare.
+func (r *tableRestore) makeCheckedPlan(scan *historyScan, lastTxid chain.Txid, attached schema) restorePlan {
+	scan.finish(lastTxid)
+	plan := r.makePlan(r.readSchema("main"))
+	if r.err == nil {
+		r.checkSearchIndexes(plan)
+		r.checkReferences(plan.live)
+		r.checkBrokenWrites(plan, attached)
+	}
+	return plan
 }
 
-// isBroken reports whether a trigger of the staged table refers to a table or column that the live database lacks.
-// SQLite resolves those names when a table is renamed, and not when the trigger is created.
-func (r *tableRestore) isBroken(t *trigger) bool {
-	r.execute("SAVEPOINT trial")
-	defer r.execute("RELEASE trial")
-	defer r.execute("ROLLBACK TO trial")
-	if r.execute(t.buildTemporary()); r.err != nil {
-		return false
-	}
-	_, err := r.engine.Execute(r.timedCtx, &engine.Statement{SQL: "ALTER TABLE temp." + quote(r.source.name) + ` RENAME TO "bilberry trial"`}, nil)
-	if statementError, ok := errors.AsType[*engine.Error](err); ok && statementError.Code == "SQLITE_ERROR" {
-		return true
-	}
-	r.setError(err)
-	return false
-}
-
-// listCascadedEvents returns the trigger events that the actions of the foreign keys of table cause in it.
-func (s *session) listCascadedEvents(table string) (events []string) {
-	s.visitRows(`SELECT on_delete = 'CASCADE', on_delete LIKE 'SET %' OR on_update NOT IN ('NO ACTION', 'RESTRICT')
-		FROM builtin.pragma_foreign_key_list(?, 'main')`, func(row []engine.Value) {
-		for index, event := range []string{eventDelete, eventUpdate} {
-			if row[index].Integer != 0 {
-				events = append(events, event)
-			}
-		}
-	}, newText(table))
-	return events
+func (r *tableRestore) reportSchemaRace() {
+	r.setError(failure.Errorf(failure.Unavailable, "the database is unchanged, because its schema changed during the restore"))
 }
 
 func (r *tableRestore) reportPlan(plan restorePlan) {
@@ -271,7 +210,7 @@ func (r *tableRestore) previewTable(plan restorePlan, attached schema) {
 	r.reportPlan(plan)
 	r.planAttachedObjects(plan, attached)
 	r.report.RowCount = r.copies[r.source.name].rowCount
-	r.report.OrphanCount = r.countStagedOrphans()
+	r.report.OrphanCount += r.countStagedOrphans()
 }
 
 func (r *tableRestore) writeTable(plan restorePlan, attached schema) {
@@ -279,7 +218,7 @@ func (r *tableRestore) writeTable(plan restorePlan, attached schema) {
 		return
 	}
 	if r.sourceIndex == nil {
-		r.report.OrphanCount = r.countStagedOrphans()
+		r.report.OrphanCount += r.countStagedOrphans()
 	} else {
 		r.recordOrphans(r.target)
 	}
@@ -305,7 +244,7 @@ func (r *tableRestore) writeTable(plan restorePlan, attached schema) {
 	}
 	if r.sourceIndex != nil {
 		r.report.RowCount = r.countRows(r.target)
-		r.report.OrphanCount = r.countNewOrphans(r.listForeignKeys(r.target, false), r.request.AllowOrphans)
+		r.report.OrphanCount += r.countNewOrphans(r.listForeignKeys(r.target, false), r.request.AllowOrphans)
 	}
 }
 
@@ -387,7 +326,7 @@ func (r *tableRestore) writeSearchIndex(index *searchIndex, name string) {
 	for _, shadow := range index.shadows {
 		staged, target := r.copies[shadow], name+shadow[len(index.name):]
 		if staged == nil {
-			r.setError(failure.Errorf(failure.Unavailable, "the database is unchanged, because its schema changed during the restore"))
+			r.reportSchemaRace()
 			return
 		}
 		r.execute("DELETE FROM main." + quote(target))

@@ -79,7 +79,8 @@ func TestTriggerWhoseTableIsMissingIsReportedOrLeftOutOfACopy(t *testing.T) {
 		CREATE TRIGGER logged AFTER UPDATE ON c BEGIN INSERT INTO log VALUES (new.id); END;
 		CREATE TRIGGER touch AFTER INSERT ON c BEGIN UPDATE c SET seen = 1 WHERE id = new.id; END`, "DROP TABLE c; DROP TABLE log")
 	require.Equal(t, []string{"old_touch"}, d.requireRestore(adminapi.RestoreTableRequest{Table: "c", NewName: "old"}).Triggers)
-	require.Equal(t, []string{"logged"}, d.requireRestore(adminapi.RestoreTableRequest{Table: "c"}).BrokenTriggers)
+	d.requireRefusedRestore(failure.Conflict, `first "logged", would refer to a missing table`, adminapi.RestoreTableRequest{Table: "c"})
+	require.Equal(t, []string{"logged"}, d.requireRestore(adminapi.RestoreTableRequest{Table: "c", AllowOrphans: true}).BrokenTriggers)
 	d.requireRestore(adminapi.RestoreTableRequest{Table: "log"})
 	require.Empty(t, d.requireRestore(adminapi.RestoreTableRequest{Table: "c", Replace: true}).BrokenTriggers)
 }
@@ -111,7 +112,7 @@ func TestRowsThatViolatedACheckReturnAsTheyWere(t *testing.T) {
 func TestOrphansNeedPermission(t *testing.T) {
 	t.Parallel()
 	d := openTenant(t, enginetest.Options{}, family, "DELETE FROM p WHERE id = 1")
-	request := adminapi.RestoreTableRequest{Table: "c", NewName: "old"}
+	request := adminapi.RestoreTableRequest{Table: "c", Replace: true}
 	d.requireRefusedRestore(failure.Conflict, "restore their parents first", request)
 	request.AllowOrphans = true
 	require.EqualValues(t, 1, d.requireRestore(request).OrphanCount)

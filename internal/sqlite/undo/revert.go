@@ -10,6 +10,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/progress"
+	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 	"bilberry.dev/bilberry/internal/sqlite/rowdiff"
 	"bilberry.dev/bilberry/internal/sqlite/sqlscript"
@@ -38,6 +39,12 @@ type revert struct {
 	reassignedParents []*stage
 	// pastIndexes has the virtual tables of after, and changedIndexes those whose shadow tables the commits have changed.
 	pastIndexes, changedIndexes []*searchIndex
+	indexHistories              []*indexHistory
+	// memory covers the documents of the search indexes.
+	memory            *resource.Reservation
+	reservationErrors map[string]error
+	// laterTables has the tables that later commits have written.
+	laterTables tableSet
 	// sequences has the AUTOINCREMENT counters that the commits have changed, as they were before.
 	sequences map[string]int64
 }
@@ -50,14 +57,17 @@ func Revert(
 	r := &revert{
 		session: startLiveSession(ctx, options, request.DryRun, commits.Before, commits.After), options: options, request: request,
 		before: openPastState(ctx, commits.Before, options), after: openPastState(ctx, commits.After, options),
-		sequences: map[string]int64{},
+		sequences: map[string]int64{}, reservationErrors: map[string]error{}, memory: options.Memory.NewReservation(options.Engine.Owner),
 	}
+	defer r.memory.Release()
 	defer r.before.close()
 	defer r.after.close()
-	r.pastIndexes = r.after.schema.listSearchIndexes()
+	r.pastIndexes, r.laterTables = r.after.schema.listSearchIndexes(), newTableSet(r.after.schema)
 	r.checkRangeSchema()
 	r.stageCommits(commits)
-	scan := r.newHistoryScan(history)
+	r.readIndexHistories()
+	r.linkStagedRows(history)
+	scan := r.newHistoryScan(history, "values_only")
 	defer scan.close()
 	scan.start()
 	scan.catchUp()
@@ -67,6 +77,7 @@ func Revert(
 	undoTxid := r.beginWrite()
 	progress.Report(ctx, "write", 0, 0)
 	scan.finish(undoTxid)
+	r.laterTables.isUnknown = r.laterTables.isUnknown || request.ValuesOnly && undoTxid != r.after.getTxid()
 	scan.markPendingRewrites(options.Engine.PendingRewrites.List())
 	report := r.applyStages()
 	if r.hasTooManyConflicts(report) {
@@ -149,6 +160,9 @@ func (r *revert) stageCommits(commits Commits) {
 			r.stageShadowTable(diff, pair, index)
 		}
 	}
+	if r.request.Table != "" { // The diff of one table omits sqlite_sequence.
+		r.sequences[r.request.Table] = r.before.readSequence(r.request.Table)
+	}
 	r.collectPastErrors()
 }
 
@@ -220,19 +234,15 @@ func getRowTableName(pair *rowdiff.TablePair, index *searchIndex) string {
 
 // stageShadowTable handles the changes of a table that stores a part of index.
 func (r *revert) stageShadowTable(diff *rowdiff.Diff, pair *rowdiff.TablePair, index *searchIndex) {
-	isChanged := false
-	for _, err := range diff.ReadTableChanges(r.ctx, pair) {
-		r.setError(err)
-		isChanged = true
-		break
+	suffix, isChanged := chain.FoldName(pair.Name[len(index.name):]), false
+	for change, err := range diff.ReadTableChanges(r.ctx, pair) {
+		// FTS5 raises its format version by itself, at the first secure deletion.
+		if r.setError(err); err != nil || suffix != "_config" || string(change.Key[0].Bytes) != "version" {
+			isChanged = true
+			break
+		}
 	}
 	if !isChanged {
-		return
-	}
-	suffix := chain.FoldName(pair.Name[len(index.name):])
-	// Merges, and triggers that write the same text again, change the terms' segments but no document's size.
-	hasSizes := r.after.schema.findObject(index.name+"_docsize", kindTable) != nil
-	if (suffix == "_data" || suffix == "_idx") && hasSizes && len(index.writers) > 0 {
 		return
 	}
 	isFirst := !slices.Contains(r.changedIndexes, index)

@@ -120,10 +120,10 @@ var revertCases = map[string]revertCase{
 		setup: family, mistake: "DELETE FROM p", later: []string{"INSERT INTO p VALUES (1, 'a')"},
 		query: "SELECT * FROM c", expected: "10 1; 20 2", conflicts: []string{`p {"id":1} key_reused`},
 	},
-	"children return to a replaced parent": {
+	"children do not return to a row that has replaced their parent": {
 		setup:   users + "; CREATE TABLE c(name REFERENCES u ON DELETE CASCADE); INSERT INTO c VALUES ('ada')",
 		mistake: "REPLACE INTO u VALUES ('ada', 'x')", later: []string{"UPDATE u SET email = 'y' WHERE name = 'ada'"},
-		query: "SELECT * FROM c", expected: "'ada'", conflicts: []string{`u {"name":"ada"} key_reused`, `u {"name":"ada"} changed`},
+		query: "SELECT count(*) FROM c", expected: "0", conflicts: []string{`c {"rowid":1} foreign_key`, `u {"name":"ada"} key_reused`, `u {"name":"ada"} changed`},
 	},
 	"children do not follow a unique key to another parent": {
 		setup:   family + "; CREATE TABLE d(code REFERENCES p(code) ON UPDATE CASCADE); INSERT INTO d VALUES ('a'), ('b')",
@@ -149,8 +149,9 @@ var revertCases = map[string]revertCase{
 	},
 	"constraints that a migration has added": {
 		setup: "CREATE TABLE t(id INTEGER PRIMARY KEY, a); INSERT INTO t VALUES (1, NULL), (2, -1), (3, 3)", mistake: "UPDATE t SET a = 0",
-		later: []string{"CREATE TABLE n(id INTEGER PRIMARY KEY, b DEFAULT 'b', a NOT NULL CHECK (a >= 0)); INSERT INTO n(id, a) SELECT * FROM t; DROP TABLE t; ALTER TABLE n RENAME TO t"},
-		query: "SELECT a, b FROM t", expected: "0 'b'; 0 'b'; 3 'b'", conflicts: []string{`t {"id":1} constraint`, `t {"id":2} constraint`},
+		later:   []string{"CREATE TABLE n(id INTEGER PRIMARY KEY, b DEFAULT 'b', a NOT NULL CHECK (a >= 0)); INSERT INTO n(id, a) SELECT * FROM t; DROP TABLE t; ALTER TABLE n RENAME TO t"},
+		request: adminapi.RevertRequest{MergeColumns: true},
+		query:   "SELECT a, b FROM t", expected: "0 'b'; 0 'b'; 3 'b'", conflicts: []string{`t {"id":1} constraint`, `t {"id":2} constraint`},
 	},
 	"cascade is undone and does not run again": {
 		setup: family, mistake: "DELETE FROM p WHERE id = 1; INSERT INTO p VALUES (3, 'c'), (4, 'd')", later: []string{"INSERT INTO c VALUES (30, 3)"},
@@ -223,6 +224,7 @@ var revertCases = map[string]revertCase{
 	},
 	"search index that was added since": {
 		setup: customers, mistake: "UPDATE c SET plan = 'free'", later: []string{`CREATE VIRTUAL TABLE s USING fts5(plan); INSERT INTO s(rowid, plan) SELECT id, plan FROM c;
+			CREATE TRIGGER i AFTER INSERT ON c BEGIN INSERT INTO s(rowid, plan) VALUES (new.id, new.plan); END;
 			CREATE TRIGGER u AFTER UPDATE ON c BEGIN UPDATE s SET plan = new.plan WHERE rowid = new.id; END`},
 		query: "SELECT rowid FROM s('pro')", expected: "1; 3",
 	},

@@ -33,6 +33,18 @@ func hashValues(row []engine.Value, positions []int) int64 {
 	return commitlog.HashKey(values)
 }
 
+// getListedKey returns the number by which a commitlog.KeyRange refers to a row of table, which has key.
+func getListedKey(table *rowdiff.Table, row, key []engine.Value) int64 {
+	if table.HasRowID {
+		return key[0].Integer
+	}
+	positions := make([]int, len(table.Key))
+	for index, column := range table.Key {
+		positions[index] = column.Column
+	}
+	return hashValues(row, positions)
+}
+
 func findRewrites(tables []commitlog.Rewrites, name string) (found commitlog.Rewrites) {
 	for _, table := range tables {
 		if isSameName(table.Table, name) {
@@ -101,11 +113,13 @@ func (h *historyScan) checkIncompleteRewrites(t *stage, commit loggedCommit) {
 	t.laterCounts = commitlog.RowCounts{}
 }
 
-// hasUpdatedCopy reports whether a commit has updated the rows of a table that it has then renamed or dropped.
-func hasUpdatedCopy(changes commitlog.Changes, pairs []*rowdiff.TablePair) bool {
-	return slices.ContainsFunc(changes.Tables, func(table commitlog.Table) bool {
-		return table.IsSchemaChanged && table.Updated > 0 && !slices.ContainsFunc(pairs, func(pair *rowdiff.TablePair) bool {
-			return pair.After != nil && (isSameName(pair.After.Name, table.Name) || isSameName(pair.After.VirtualTable, table.Name))
+// mayBeCopied reports whether a commit may have filled table through another one, which it has then renamed or dropped.
+// Nothing records which values it has copied, and which it has written on purpose.
+func mayBeCopied(changes commitlog.Changes, table string, pairs []*rowdiff.TablePair) bool {
+	counts := findCounts(changes, table)
+	return counts.IsSchemaChanged && slices.ContainsFunc(changes.Tables, func(other commitlog.Table) bool {
+		return other.IsSchemaChanged && counts.Inserted+counts.Deleted+other.Inserted+other.Updated > 0 && !slices.ContainsFunc(pairs, func(pair *rowdiff.TablePair) bool {
+			return pair.After != nil && (isSameName(pair.After.Name, other.Name) || isSameName(pair.After.VirtualTable, other.Name))
 		})
 	})
 }

@@ -4,10 +4,14 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"unicode"
+
+	"github.com/ncruces/go-sqlite3"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 	"bilberry.dev/bilberry/internal/sqlite/pastsql"
+	"bilberry.dev/bilberry/internal/sqlite/searchindex"
 	"bilberry.dev/bilberry/internal/sqlite/sqlscript"
 )
 
@@ -57,9 +61,26 @@ func (s schema) listAttached(kind, table string) (attached schema) {
 	return attached
 }
 
+// expandViews is searchindex.ExpandViews with the views of s.
+func (s schema) expandViews(names []string) []string {
+	views := map[string]string{}
+	for _, object := range s {
+		if object.kind == kindView {
+			views[chain.FoldName(object.name)] = object.sql
+		}
+	}
+	return searchindex.ExpandViews(names, views)
+}
+
 // buildCreation returns the statement that creates o as database.name.
 func (o schemaObject) buildCreation(database, name string) string {
 	before, _, after := sqlscript.CutName(o.sql)
+	for _, token := range slices.Backward(locateTokens(after)) {
+		// A CHECK constraint may qualify a column with the name of its table.
+		if rest := after[token.offset+len(token.Token):]; o.kind == kindTable && token.IsName(o.name) && strings.HasPrefix(strings.TrimSpace(rest), ".") {
+			after = after[:token.offset] + quote(name) + rest
+		}
+	}
 	return before + " " + database + "." + quote(name) + after
 }
 
@@ -70,7 +91,19 @@ func (o schemaObject) qualify(database string) string {
 }
 
 // column is a column that can be written.
-type column struct{ name, declaredType string }
+type column struct{ name, declaredType, defaultText string }
+
+// buildDefault returns the default of c as an expression. SQLite takes a name in that place for a text.
+func (c column) buildDefault() string {
+	tokens := locateTokens(c.defaultText)
+	switch {
+	case len(tokens) == 0:
+		return "NULL"
+	case len(tokens) == 1 && !unicode.IsDigit(rune(tokens[0].Token[0])) && !tokens[0].Is("null", "true", "false"):
+		return sqlite3.Quote(tokens[0].Unquote())
+	}
+	return "(" + c.defaultText + "\n)"
+}
 
 // keyColumn is a column of a key, or the rowid.
 type keyColumn struct{ name, collation string }
@@ -95,11 +128,11 @@ func (s *session) describeTable(name string) *table {
 	described, argument := &table{name: name}, newText(name)
 	var declaredKey []keyColumn
 	rowIDNames := []string{"rowid", "_rowid_", "oid"}
-	s.visitRows("SELECT name, type, pk, hidden FROM builtin.pragma_table_xinfo(?, 'main')", func(row []engine.Value) {
+	s.visitRows("SELECT name, type, pk, hidden, dflt_value FROM builtin.pragma_table_xinfo(?, 'main')", func(row []engine.Value) {
 		name, hidden := string(row[0].Bytes), row[3].Integer
 		rowIDNames = slices.DeleteFunc(rowIDNames, func(candidate string) bool { return isSameName(candidate, name) })
 		if hidden == 0 {
-			described.columns = append(described.columns, column{name, strings.ToUpper(string(row[1].Bytes))})
+			described.columns = append(described.columns, column{name, strings.ToUpper(string(row[1].Bytes)), string(row[4].Bytes)})
 		}
 		described.hasGeneratedColumns = described.hasGeneratedColumns || hidden >= 2
 		if row[2].Integer > 0 {
@@ -162,9 +195,10 @@ func (s *session) raiseSequence(table string, sequence int64) {
 // pastState is a past state of the database, with a read-only session.
 type pastState struct {
 	*session
-	pages    chain.PageSource
-	schema   schema
-	database *pastsql.Database
+	pages             chain.PageSource
+	schema            schema
+	database          *pastsql.Database
+	hasScratchSession bool
 }
 
 // openPastState does not own pages. Its errors are in the result's err.
@@ -177,6 +211,29 @@ func openPastState(ctx context.Context, pages chain.PageSource, options Options)
 	return state
 }
 
+// getScratchSession returns the session of p, which may write temporary tables from now on.
+func (p *pastState) getScratchSession() *session {
+	if !p.hasScratchSession && p.err == nil {
+		p.engine.Close()
+		scratch, err := p.database.OpenScratchSession(p.ctx)
+		p.engine, p.hasScratchSession = scratch, true
+		p.setError(err)
+	}
+	return p.session
+}
+
 func (p *pastState) close() { _ = p.database.Close() } // It has no file.
 
 func (p *pastState) getTxid() chain.Txid { return p.pages.Position().Txid }
+
+type locatedToken struct {
+	sqlscript.Token
+	offset int
+}
+
+func locateTokens(sql string) (tokens []locatedToken) {
+	for offset, token := range sqlscript.LocateTokens(sql) {
+		tokens = append(tokens, locatedToken{token, offset})
+	}
+	return tokens
+}

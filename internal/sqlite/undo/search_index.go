@@ -2,8 +2,8 @@ package undo
 
 import (
 	"slices"
-	"strings"
 
+	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/sqlite/sqlscript"
 )
 
@@ -77,33 +77,55 @@ func (x *searchIndex) isWrittenOnlyBy(table string) bool {
 	return !slices.ContainsFunc(x.writers, func(writer *trigger) bool { return !isSameName(writer.table, table) })
 }
 
-// hasContentFrom reports whether table is the external content of x, directly or through views.
-func (x *searchIndex) hasContentFrom(objects schema, table string) bool {
-	names := []string{x.content}
-	for position := 0; x.kind == sqlscript.ExternalText && position < len(names); position++ {
-		if strings.EqualFold(names[position], table) {
-			return true
-		}
-		for _, view := range objects {
-			if view.kind != kindView || !strings.EqualFold(view.name, names[position]) {
-				continue
-			}
-			for token := range sqlscript.ScanTokens(view.sql) {
-				if !slices.Contains(names, token.Name()) {
-					names = append(names, token.Name())
-				}
-			}
-		}
-	}
-	return false
+func (x *searchIndex) hasOwnRows() bool {
+	return x.kind == sqlscript.StoredText || x.kind == sqlscript.SpatialIndex
 }
 
-// isRebuildable reports whether x indexes every row of its external content, as a rebuild does.
-func (x *searchIndex) isRebuildable(objects schema) bool {
-	isView := objects.findObject(x.content, kindView) != nil
-	return x.kind == sqlscript.ExternalText && (isView || !slices.ContainsFunc(x.writers, func(writer *trigger) bool {
-		return writer.event == eventInsert && isSameName(writer.table, x.content) && writer.isConditional(x.name)
-	}))
+func (x *searchIndex) hasSameWriters(other *searchIndex) bool {
+	return slices.EqualFunc(x.writers, other.writers, func(a, b *trigger) bool { return a.sql == b.sql })
+}
+
+// hasContentFrom reports whether table is the external content of x, directly or through views.
+func (x *searchIndex) hasContentFrom(objects schema, table string) bool {
+	return x.kind == sqlscript.ExternalText && slices.Contains(objects.expandViews([]string{x.content}), chain.FoldName(table))
+}
+
+// listInserters returns the INSERT triggers of table that add rows to x.
+func (x *searchIndex) listInserters(table string) []*trigger {
+	return slices.DeleteFunc(slices.Clone(x.writers), func(writer *trigger) bool {
+		return writer.event != eventInsert || !isSameName(writer.table, table) || len(writer.listInsertions(x.name)) == 0
+	})
+}
+
+// isDefinedByContent reports whether table is the content of x, and no trigger derives the entries from its row alone.
+func (x *searchIndex) isDefinedByContent(table string) bool {
+	inserters := x.listInserters(table)
+	return x.kind == sqlscript.ExternalText && isSameName(x.content, table) && (len(inserters) == 0 || slices.ContainsFunc(inserters, (*trigger).readsTable))
+}
+
+// hasStableRowIDs is false if x stores its rows, and no trigger sets or uses their rowids.
+func (x *searchIndex) hasStableRowIDs() bool {
+	return x.kind != sqlscript.StoredText || slices.ContainsFunc(x.writers, (*trigger).usesRowID)
+}
+
+// mayShareDocuments reports whether a trigger of one table may change the entries of another table's rows.
+func (x *searchIndex) mayShareDocuments() bool {
+	return slices.ContainsFunc(x.writers, func(writer *trigger) bool {
+		return !x.isWrittenOnlyBy(writer.table) && (writer.readsTable() ||
+			slices.ContainsFunc(writer.listStatements(x.name), func(statement sqlFragment) bool { return statement.tokens[0].Is("update") }))
+	})
+}
+
+// mayOmitRows reports whether the triggers of its content table index only the rows with a condition.
+func (x *searchIndex) mayOmitRows() bool {
+	return slices.ContainsFunc(x.listInserters(x.content), func(writer *trigger) bool { return writer.isConditional(x.name) })
+}
+
+func (x *searchIndex) getRowIDName(reader indexReader) string {
+	if x.kind == sqlscript.SpatialIndex && len(reader.Columns) > 0 {
+		return reader.Columns[0]
+	}
+	return "rowid"
 }
 
 func (s *session) rebuildSearchIndex(name string) {

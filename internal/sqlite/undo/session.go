@@ -20,6 +20,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 	"bilberry.dev/bilberry/internal/sqlite/rowdiff"
+	"bilberry.dev/bilberry/internal/sqlite/searchindex"
 )
 
 // Options holds what Revert and RestoreTable need of a tenant.
@@ -47,6 +48,8 @@ type session struct {
 	// timedCtx has Options.StatementTimeout.
 	timedCtx context.Context
 	err      error
+	// scratchCount numbers the temporary tables of deriveEntries.
+	scratchCount int
 }
 
 func newSession(ctx context.Context, engineSession *engine.Session, options Options) *session {
@@ -114,7 +117,7 @@ func (s *session) execute(sql string, arguments ...engine.Value) int64 {
 
 // visitRows passes each row of sql to visit, which must not use s or keep the row.
 func (s *session) visitRows(sql string, visit func(row []engine.Value), arguments ...engine.Value) {
-	s.run(s.timedCtx, sql, arguments, rowVisitor(visit))
+	s.run(s.timedCtx, sql, arguments, searchindex.RowVisitor(visit))
 }
 
 // queryRows returns the rows of a query with a small result.
@@ -158,13 +161,19 @@ func (s *session) finishWrite(undoTxid chain.Txid, isDryRun bool) (adminapi.Undo
 	return outcome, s.err
 }
 
-type rowVisitor func(row []engine.Value)
-
-func (rowVisitor) WriteColumns([]engine.Column) error { return nil }
-
-func (v rowVisitor) WriteRow(row []engine.Value) error {
-	v(row)
-	return nil
+// tryStatements rolls back what run has written, and returns false, if run does so or SQLite rejects one of its statements.
+func (s *session) tryStatements(run func() bool) (isKept bool) {
+	if s.execute("SAVEPOINT trial"); s.err != nil {
+		return false
+	}
+	if isKept = run(); failure.CodeOf(s.err) == failure.Conflict {
+		isKept, s.err = false, nil
+	}
+	if !isKept {
+		s.execute("ROLLBACK TO trial") // It fails if the error has ended the transaction.
+	}
+	s.execute("RELEASE trial")
+	return isKept && s.err == nil
 }
 
 func newInteger(value int64) engine.Value { return engine.Value{Type: engine.Integer, Integer: value} }

@@ -50,7 +50,9 @@ type stage struct {
 
 	number       int
 	keys, images string
-	rowCount     int64
+	// links is the table of linkStagedRows, or empty.
+	links    string
+	rowCount int64
 	// updatedMask is the union of the masks of the updates.
 	updatedMask                 int64
 	hasDeletions, hasInsertions bool
@@ -109,14 +111,18 @@ func (s *session) newStage(described *table, number int) *stage {
 	}
 	t.laterKeys = newMarker("k", t.key, "NOT "+t.buildHasPrimaryKey())
 	t.laterPrimaryKeys = newMarker("p", t.primaryKey, "k.operation = 'delete'")
-	listedKey := "k0"
-	if t.isWithoutRowID {
-		listedKey = "key_hash"
-	}
 	t.rewrittenKeys = batch{session: s, prefix: "UPDATE " + t.keys + " AS marked SET rewrite_txid = later.txid FROM " +
-		"(SELECT k.id, min(v.column1) AS txid FROM (VALUES ", suffix: ") v CROSS JOIN " + t.keys + " k ON k." + listedKey +
+		"(SELECT k.id, min(v.column1) AS txid FROM (VALUES ", suffix: ") v CROSS JOIN " + t.keys + " k ON k." + t.getListedKey() +
 		" BETWEEN v.column2 AND v.column3 WHERE coalesce(k.rewrite_txid, 0) = 0 GROUP BY k.id) later WHERE marked.id = later.id"}
 	return t
+}
+
+// getListedKey returns the column of t.keys to which a commitlog.KeyRange applies.
+func (t *stage) getListedKey() string {
+	if t.isWithoutRowID {
+		return "key_hash"
+	}
+	return "k0"
 }
 
 func findStage(stages []*stage, name string) *stage {
@@ -184,12 +190,16 @@ func (t *stage) addRow(key, before, after []engine.Value, partner engine.Value) 
 		t.updatedMask |= mask
 	}
 	var keyHash engine.Value
-	if t.isWithoutRowID && after != nil {
+	if t.isWithoutRowID {
+		row := after
+		if row == nil {
+			row = before
+		}
 		positions := make([]int, len(t.key))
 		for index, column := range t.key {
 			positions[index] = t.findColumn(column.name)
 		}
-		keyHash = newInteger(hashValues(after, positions))
+		keyHash = newInteger(hashValues(row, positions))
 	}
 	t.row = append(append(t.row[:0], newText(string(operation)), newInteger(mask), keyHash, partner), key...)
 	for _, column := range t.primaryKey {

@@ -2,9 +2,11 @@ package undo
 
 import (
 	"fmt"
+	"slices"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/format/commitlog"
+	"bilberry.dev/bilberry/internal/sqlite/engine"
 	"bilberry.dev/bilberry/internal/sqlite/rowdiff"
 )
 
@@ -48,4 +50,45 @@ func (h *historyScan) followRebuild(t *stage, diff *rowdiff.Diff, pair *rowdiff.
 	h.execute("UPDATE " + t.keys + " AS k SET k0 = o.new_rowid FROM " + occupied + " o WHERE o.id = k.id AND k.operation != 'delete'")
 	h.execute("DROP TABLE " + vacated)
 	h.execute("DROP TABLE " + occupied)
+}
+
+// checkConversion refuses to return deleted rows across a migration that has changed more rows than it has updated.
+// It has converted their values or reused a column's name, and the deleted rows have missed that.
+func (h *historyScan) checkConversion(t *stage, diff *rowdiff.Diff, pair *rowdiff.TablePair, commit loggedCommit) {
+	counts := findCounts(commit.changes, t.name)
+	if !t.hasDeletions || t.index != nil || t.mayBeRenumbered() || !counts.IsSchemaChanged || !diff.MayDiffer(pair) ||
+		counts.Inserted > 0 && counts.Deleted > 0 && pair.Before.SQL == pair.After.SQL { // It has only been loaded again.
+		return
+	}
+	var layouts [2]keyLayout
+	for index, column := range t.columns {
+		position := t.locateColumn(pair.After, index)
+		for side, position := range [2]int{pair.BeforeColumns[position], position} {
+			if layouts[side].row = append(layouts[side].row, position); slices.ContainsFunc(t.primaryKey, func(key keyColumn) bool { return key.name == column.name }) {
+				layouts[side].key = append(layouts[side].key, position)
+			}
+		}
+	}
+	hashes := "temp." + t.getTemporaryName("row hashes")
+	h.execute("CREATE TABLE " + hashes + "(key_hash INTEGER PRIMARY KEY, former_hash, latest_hash)")
+	rows := batch{session: h.session, prefix: "INSERT INTO " + hashes + " VALUES ", suffix: " ON CONFLICT DO UPDATE SET" +
+		" former_hash = coalesce(former_hash, excluded.former_hash), latest_hash = coalesce(latest_hash, excluded.latest_hash)"}
+	var changeCount int64
+	h.visitChanges(diff, pair, func(change rowdiff.Change) {
+		changeCount++
+		for side, row := range [2][]engine.Value{change.Before, change.After} {
+			if row == nil {
+				continue
+			}
+			values := []engine.Value{newInteger(changeCount), {}, {}}
+			if values[1+side] = newInteger(hashValues(row, layouts[side].row)); t.primaryKey != nil {
+				values[0] = newInteger(hashValues(row, layouts[side].key))
+			}
+			rows.addRow(values)
+		}
+	})
+	if rows.flush(); uint64(h.queryInteger("SELECT count(*) FROM "+hashes+" WHERE former_hash != latest_hash")) > counts.Updated {
+		h.refuseTable(t, fmt.Sprintf("the migration of txid %d converted the values of a column, or gave its name to another", commit.position.Txid))
+	}
+	h.execute("DROP TABLE " + hashes)
 }

@@ -1,6 +1,7 @@
 package undo
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -68,6 +69,11 @@ func (f sqlFragment) findTarget() int {
 	return position
 }
 
+func (f sqlFragment) writesTo(table string) bool {
+	target := f.findTarget()
+	return target >= 0 && f.tokens[target].IsName(table)
+}
+
 func (f sqlFragment) hasWord(words ...string) bool {
 	return slices.ContainsFunc(f.tokens, func(token sqlscript.Token) bool { return token.Is(words...) })
 }
@@ -87,7 +93,7 @@ func (f sqlFragment) readsTable() bool {
 // listStatements returns the statements that write to table.
 func (t *trigger) listStatements(table string) (statements []sqlFragment) {
 	for _, statement := range t.statements {
-		if target := statement.findTarget(); target >= 0 && strings.EqualFold(statement.tokens[target].Name(), table) {
+		if statement.writesTo(table) {
 			statements = append(statements, statement)
 		}
 	}
@@ -100,15 +106,54 @@ func (t *trigger) isConditional(table string) bool {
 		slices.ContainsFunc(t.listStatements(table), func(statement sqlFragment) bool { return statement.hasWord("where") })
 }
 
-// isRowLocal reports whether the writes of t to table depend only on the row for which it fires.
-func (t *trigger) isRowLocal(table string) bool {
-	mayStop := slices.ContainsFunc(t.statements, func(statement sqlFragment) bool { return statement.hasWord("raise") && statement.hasWord("ignore") })
-	return !mayStop && !t.header.readsTable() && !slices.ContainsFunc(t.listStatements(table), sqlFragment.readsTable)
+// readsTable reports whether t may depend on another row than the one for which it fires.
+func (t *trigger) readsTable() bool {
+	return t.header.readsTable() || slices.ContainsFunc(t.statements, sqlFragment.readsTable)
 }
 
-// buildCopy returns the statement that creates a temporary trigger with only the writes of t to table.
-func (t *trigger) buildCopy(name, table string) string {
-	return buildTemporaryTrigger(name, t.header.text, t.listStatements(table))
+// listNames returns each token of the condition of t, and of its writes to table, without quotes.
+func (t *trigger) listNames(table string) []string {
+	text, _ := sqlscript.CutAfterKeyword(t.header.text, "when")
+	for _, statement := range t.listStatements(table) {
+		text += "\n" + statement.text
+	}
+	return listTokenNames(text)
+}
+
+// usesRowID reports whether t names another rowid than that of the row for which it fires.
+func (t *trigger) usesRowID() bool {
+	for _, statement := range t.statements {
+		for position, token := range statement.tokens {
+			isOwn := position >= 2 && statement.tokens[position-1] == "." && statement.tokens[position-2].Is("new", "old")
+			if !isOwn && slices.ContainsFunc([]string{"rowid", "_rowid_", "oid", "last_insert_rowid"}, token.IsName) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// listInsertions returns the statements that add rows to the virtual table index. A command of FTS5 names it as a column.
+func (t *trigger) listInsertions(index string) []sqlFragment {
+	return slices.DeleteFunc(t.listStatements(index), func(statement sqlFragment) bool {
+		if !statement.tokens[0].Is("insert", "replace") {
+			return true
+		}
+		rest := statement.tokens[statement.findTarget()+1:]
+		return rest[0] == "(" && slices.ContainsFunc(rest[:slices.Index(rest, ")")], func(token sqlscript.Token) bool { return token.IsName(index) })
+	})
+}
+
+// buildInsertions returns the condition and body of a trigger with only the insertions of t into index, redirected to target.
+func (t *trigger) buildInsertions(index, target string) string {
+	body := joinEach(t.listInsertions(index), "", func(_ int, statement sqlFragment) string {
+		name := locateTokens(statement.text)[statement.findTarget()]
+		return statement.text[:name.offset] + quote(target) + statement.text[name.offset+len(name.Token):] + "; "
+	})
+	if condition, isConditional := sqlscript.CutAfterKeyword(t.header.text, "when"); isConditional {
+		return "WHEN " + condition + " BEGIN " + body + "END"
+	}
+	return "BEGIN " + body + "END"
 }
 
 // buildTemporary returns the statement that creates t on the temporary table with the name of its own.
@@ -121,12 +166,8 @@ func (t *trigger) buildTemporary() string {
 		}
 		previous = token
 	}
-	return buildTemporaryTrigger(t.name, header, t.statements)
-}
-
-func buildTemporaryTrigger(name, header string, statements []sqlFragment) string {
-	body := joinEach(statements, "", func(_ int, statement sqlFragment) string { return statement.text + "; " })
-	return "CREATE TEMP TRIGGER " + quote(name) + " " + header + " BEGIN " + body + "END"
+	body := joinEach(t.statements, "", func(_ int, statement sqlFragment) string { return statement.text + "; " })
+	return "CREATE TEMP TRIGGER " + quote(t.name) + " " + header + " BEGIN " + cmp.Or(body, "SELECT 1; ") + "END"
 }
 
 func hasKeyword(sql, keyword string) bool {

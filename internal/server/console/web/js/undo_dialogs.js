@@ -84,13 +84,13 @@ export function confirmTableRestore(tenant, commit, table) {
       const { replaced_row_count: replacedCount, orphan_count: orphanCount = 0 } = report;
       const summary = `It gets the ${formatQuantity(report.row_count, "row")} of this point. Other tables do not change.`;
       return {
-        request: { ...body, replace: replacedCount !== undefined, allow_orphans: orphanCount > 0 },
+        request: { ...body, replace: replacedCount !== undefined, allow_orphans: orphanCount > 0 || report.broken_triggers !== undefined },
         label: replacedCount === undefined ? "Create table" : "Replace table",
         content: [
           replacedCount === undefined
             ? createNotice("neutral", `This creates the table “${report.table}”`, summary)
             : createNotice("warning", `This replaces the live table “${report.table}” and its ${formatQuantity(replacedCount, "row")}`, summary),
-          orphanCount > 0 && createNotice("bad", `This leaves ${formatQuantity(orphanCount, "row")} whose foreign key has no parent`),
+          orphanCount > 0 && createNotice("bad", `This leaves ${formatQuantity(orphanCount, "row")} whose foreign key has no parent, or may have another one`),
           report.broken_triggers !== undefined &&
             createNotice("bad", "These triggers will fail writes until their tables and columns exist again", report.broken_triggers.join(", ")),
           createFields({ Indexes: [...report.indexes, ...report.search_indexes].join(", ") || "None", Triggers: report.triggers.join(", ") || "None" }),
