@@ -133,6 +133,7 @@ func (s *Server) serveDecoded(
 		}
 		s.recordDelivery(current, target.Delivery)
 	}
+	current.replaceEndedSession(ctx, body, target, mark)
 	current.applyMark(ctx, mark, body)
 	if target.AdmitToSession != nil {
 		rejection = cmp.Or(rejection, target.AdmitToSession())

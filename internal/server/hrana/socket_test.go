@@ -166,7 +166,7 @@ func TestSocketStreamContinuesOnceItsLostTransactionIsEnded(t *testing.T) {
 		s.requireCodes(engine.CodeTransactionTimeout)
 	}
 	s.sendRequests(buildExecute(insertSQL), buildExecute("ROLLBACK"), buildExecute("PRAGMA recursive_triggers"))
-	require.Contains(t, s.requireCodes(engine.CodeTransactionTimeout, engine.CodeTransactionTimeout, ""), `"value":"1"`)
+	require.Contains(t, s.requireCodes(engine.CodeTransactionTimeout, "", ""), `"value":"1"`)
 	require.EqualValues(t, 1, s.Store.Position().Txid)
 }
 

@@ -87,9 +87,11 @@ func (e *execution) executeInAbortedTransaction() error {
 		}
 		return NewAbortError(s.failure.cause)
 	}
-	cause := s.failure.cause
-	if s.failure = (transactionFailure{}); e.effect == EffectCommit {
-		return NewAbortedCommitError(cause)
+	ended := s.failure
+	if s.failure = (transactionFailure{}); e.effect == EffectCommit && ended.isUnreported {
+		return ended.cause
+	} else if e.effect == EffectCommit {
+		return NewAbortedCommitError(ended.cause)
 	}
 	return e.finishWithoutSQLite()
 }
@@ -105,7 +107,7 @@ func (s *Session) AbortTransaction(ctx context.Context, cause error) {
 	s.failure = transactionFailure{kind: failureAborted, cause: cause}
 }
 
-// BeginAbortedTransaction follows a BEGIN that failed with refusal, and that the client sees succeed. The transaction's
+// BeginAbortedTransaction gives the session a transaction that its client takes for open, but that refusal has prevented or ended. Its
 // first statement fails with refusal. It returns false, and does nothing, if the session is closed or in a transaction.
 func (s *Session) BeginAbortedTransaction(refusal error) bool {
 	s.mutex.Lock()

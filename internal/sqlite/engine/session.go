@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -46,6 +47,8 @@ type Session struct {
 	confirmedTxid   chain.Txid
 	hasCommitted    bool
 	hasLostState    bool // it was not portable when it was closed
+	// hasLostConnectionState is set if that state would have outlasted the transaction.
+	hasLostConnectionState bool
 }
 
 // transactionState describes an explicit transaction. The zero value is autocommit mode.
@@ -133,6 +136,17 @@ func (s *Session) Err() error {
 	return s.closedError
 }
 
+// FindTransactionTimeout returns the error with which the timeout of a transaction has closed the session, or nil.
+// It is also nil if the session has lost more than AppendStateAfterRollback gives.
+func (s *Session) FindTransactionTimeout() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if cause, ok := errors.AsType[*Error](s.closedError); !ok || cause.Code != CodeTransactionTimeout || s.hasLostConnectionState {
+		return nil
+	}
+	return s.closedError
+}
+
 // Close rolls back any open transaction and ends the session. It is idempotent.
 func (s *Session) Close() { s.closeWithError(errSessionClosed) }
 
@@ -147,6 +161,7 @@ func (s *Session) closeLocked(reason error) {
 		return
 	}
 	s.closedError, s.hasLostState = reason, s.holdsState()
+	s.hasLostConnectionState = s.connection != nil && (s.connection.hasSessionState || s.connection.hasTemporaryState)
 	s.releaseConnection()
 	if s.transaction.hasDisabledForeignKeys {
 		s.restoreEnforcement()
