@@ -83,6 +83,8 @@ func (s *Service) ReadReport(ctx context.Context, query adminapi.UsageQuery, cur
 	var unconfirmed []string
 	if cursor == "" && now.Sub(to) < maxRecordDelay {
 		unconfirmed = s.flushAllNodes(ctx)
+		s.checkpoints.RecordUploads(ctx)
+		s.summaries.RecordUploads(ctx)
 	}
 	// The flush may itself have measured sizes, which an open period includes.
 	report, err := ReadReport(ctx, store, query, s.Clock.Now().AsTime().Add(time.Nanosecond), cursor, limit)

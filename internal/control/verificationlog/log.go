@@ -92,6 +92,8 @@ func (l *Log) ReadPage(ctx context.Context, query adminapi.VerificationQuery, cu
 	page, err := l.records.ReadPage(ctx, convertQuery(query), cursor, limit)
 	if err != nil {
 		return adminapi.VerificationPage{}, err
+	} else if cursor == "" {
+		l.records.RecordUploads(ctx)
 	}
 	return convertPage(page, query)
 }

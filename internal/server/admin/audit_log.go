@@ -14,5 +14,9 @@ func (h *Handler) serveAuditLog(c *gateway.Call) error {
 	if err != nil {
 		return err
 	}
-	return c.WriteResult(h.gateway.AuditLog.ReadPage(c.GetContext(), query, c.Query.Get("cursor"), limit))
+	page, err := h.gateway.AuditLog.ReadPage(c.GetContext(), query, c.Query.Get("cursor"), limit)
+	if err == nil && !c.Query.Has("cursor") {
+		h.gateway.AuditLog.RecordUploads(c.GetContext())
+	}
+	return c.WriteResult(page, err)
 }

@@ -28,6 +28,9 @@ const (
 func Merge(ctx context.Context, store Store, retention time.Duration) error {
 	for level := range levelCount - 1 {
 		objects, err := listObjects(ctx, store, store.Kind.FormatKey(level), "")
+		if err == nil && len(objects) > 0 {
+			err = updateInventory(ctx, store, inventoryChange{listed: objects})
+		}
 		if err != nil || len(objects) < mergeThreshold {
 			return err
 		}
@@ -75,26 +78,30 @@ func mergeObjects(ctx context.Context, store Store, inputs []object, retention t
 	if err != nil || len(entries) == 0 {
 		return err
 	}
-	if err := putObject(ctx, store, inputs[0].level+1, sortEntries(entries), retention, replaced); err != nil {
+	mergedKey, err := putObject(ctx, store, inputs[0].level+1, sortEntries(entries), retention, replaced)
+	if err == nil {
+		err = updateInventory(ctx, store, inventoryChange{mergedKey: mergedKey, removedKeys: replaced})
+	}
+	if err != nil {
 		return err
 	}
 	return deletion.Delete(ctx, store, proof.New(layout.DeleteMergedOrExpired, replaced...))
 }
 
-// DeleteExpired deletes the objects whose last record precedes cutoff.
+// DeleteExpired deletes the objects whose last record precedes cutoff, and adds the others to the inventory.
 func DeleteExpired(ctx context.Context, store Store, cutoff chain.Time) error {
+	listed, err := listObjects(ctx, store, store.Kind.FormatKey(), "")
+	if err != nil {
+		return err
+	}
 	var keys []string
-	for level := range levelCount {
-		for listed, err := range store.List(ctx, store.Kind.FormatKey(level), "") {
-			if err != nil {
-				return err
-			}
-			if parsed, isValid := store.parseKey(listed.Key); isValid && parsed.lastTime >= cutoff {
-				break
-			} else if isValid {
-				keys = append(keys, listed.Key)
-			}
+	for _, next := range listed {
+		if next.lastTime < cutoff {
+			keys = append(keys, next.key)
 		}
+	}
+	if err := updateInventory(ctx, store, inventoryChange{listed: listed, cutoff: cutoff}); err != nil {
+		return err
 	}
 	return deletion.Delete(ctx, store, proof.New(layout.DeleteMergedOrExpired, keys...))
 }

@@ -101,7 +101,7 @@ func (store Store) parseKey(key string) (_ object, isValid bool) {
 	parsed, random := object{key: key}, ""
 	_, err := fmt.Sscanf(key, store.Kind.FormatKey("%d", "%d-%d-%d-%d-%s"),
 		&parsed.level, &parsed.lastTime, &parsed.firstTime, &parsed.indexBytes, &parsed.recordBytes, &random)
-	return parsed, err == nil && parsed.indexBytes > 0 && parsed.indexBytes <= maxBodyBytes
+	return parsed, err == nil && parsed.level >= 0 && parsed.level < levelCount && parsed.indexBytes > 0 && parsed.indexBytes <= maxBodyBytes
 }
 
 // Header is the first line of an object's body.
@@ -136,23 +136,23 @@ func hasTerm(terms []byte, text string) bool {
 }
 
 // putObject stores entries, which are sorted and not empty, under a new key.
-func putObject(ctx context.Context, store Store, level int, entries []entry, retention time.Duration, replaces []string) error {
+func putObject(ctx context.Context, store Store, level int, entries []entry, retention time.Duration, replaces []string) (key string, _ error) {
 	first, last := entries[0].getPosition(), entries[len(entries)-1].getPosition()
 	body, err := json.Marshal(Header{KeepUntil: last.time.AsTime().Add(retention), Replaces: replaces})
 	if err != nil {
-		return err
+		return "", err
 	}
 	headerBytes := len(body)
 	for _, next := range entries {
 		body = append(append(body, '\n'), next.line...)
 	}
 	index := encodeIndex(entries)
-	key := store.Kind.FormatKey(level, fmt.Sprintf(nameFormat, int64(last.time), int64(first.time), len(index), len(body)-headerBytes, rand.Text()))
+	key = store.Kind.FormatKey(level, fmt.Sprintf(nameFormat, int64(last.time), int64(first.time), len(index), len(body)-headerBytes, rand.Text()))
 	// Like zstd.NewReader, this fails only for invalid options.
 	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithLowerEncoderMem(true))
 	data := binary.BigEndian.AppendUint32(encoder.EncodeAll(body, index), uint32(len(index)))
 	_, err = store.Put(ctx, key, chain.AppendChecksum(data), objectstore.PutOptions{})
-	return err
+	return key, err
 }
 
 // Content is a decoded object.
@@ -210,7 +210,7 @@ func Upload(ctx context.Context, store Store, lines [][]byte, retention time.Dur
 			return err
 		}
 		if entries, byteCount = append(entries, decoded), byteCount+len(line); byteCount >= maxRecordBytes || index == len(lines)-1 {
-			if err := putObject(ctx, store, 0, sortEntries(entries), retention, nil); err != nil {
+			if _, err := putObject(ctx, store, 0, sortEntries(entries), retention, nil); err != nil {
 				return err
 			}
 			entries, byteCount = nil, 0

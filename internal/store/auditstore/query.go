@@ -95,15 +95,22 @@ func convertTime(instant *time.Time, absent chain.Time) chain.Time {
 
 func (p position) formatCursor() string { return fmt.Sprintf("%d_%s", int64(p.time), p.id) }
 
-func (r *pageReader) listCandidates(ctx context.Context) (candidates []object, _ error) {
+func (r *pageReader) listCandidates(ctx context.Context) ([]object, error) {
+	// The inventory is first, so that the listing has the result of any merge that removes one of its objects.
+	candidates, err := readInventory(ctx, r.store)
+	if err != nil {
+		return nil, err
+	}
+	isKnown := indexKeys(candidates)
 	for level := range levelCount {
 		prefix := r.store.Kind.FormatKey(level)
 		listed, err := listObjects(ctx, r.store, prefix, fmt.Sprintf("%s%019d", prefix, int64(r.after.time)))
 		if err != nil {
 			return nil, err
 		}
-		candidates = append(candidates, slices.DeleteFunc(listed, func(o object) bool { return o.firstTime > r.endTime })...)
+		candidates = append(candidates, slices.DeleteFunc(listed, func(o object) bool { return isKnown[o.key] })...)
 	}
+	candidates = slices.DeleteFunc(candidates, func(o object) bool { return o.lastTime < r.after.time || o.firstTime > r.endTime })
 	slices.SortFunc(candidates, func(a, b object) int { return cmp.Compare(a.firstTime, b.firstTime) })
 	return candidates, nil
 }

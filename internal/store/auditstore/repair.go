@@ -22,7 +22,7 @@ const maxComparedBytes = 16 * maxRecordBytes
 // and readers drop duplicates, so it is safe beside uploads and merges.
 type Repair struct {
 	Store, From Store
-	// IsSameLog is false if From may have the records of another cluster. Only corrupt objects are then replaced.
+	// IsSameLog is false if From may have the records of another cluster. Only objects that Store names are then replaced.
 	IsSameLog bool
 	IsDryRun  bool
 
@@ -38,7 +38,7 @@ type RepairReport struct {
 	Findings []Finding
 }
 
-// Finding is a corrupt object, or a missing one that has a record which no other object has.
+// Finding is a corrupt object, or a missing one that is in the inventory or has a record which no other object has.
 type Finding struct {
 	Key  string
 	Code failure.Code
@@ -54,8 +54,13 @@ func (r *Repair) Run(ctx context.Context, now time.Time) (RepairReport, error) {
 		return r.report, err
 	}
 	present, err := listObjects(ctx, r.Store, r.Store.Kind.FormatKey(), "")
-	if err == nil {
-		err = parallel.ForEach(ctx, present, readConcurrency, r.replaceIfCorrupt)
+	if err != nil {
+		return r.report, err
+	}
+	expected, err := readInventory(ctx, r.Store)
+	if isListed := indexKeys(present); err == nil {
+		present = append(present, slices.DeleteFunc(expected, func(o object) bool { return isListed[o.key] })...)
+		err = parallel.ForEach(ctx, present, readConcurrency, r.replaceIfDamaged)
 	}
 	isPresent := indexKeys(present)
 	candidates = slices.DeleteFunc(candidates, func(o object) bool { return isPresent[o.key] || !r.IsSameLog })
@@ -71,7 +76,7 @@ func (r *Repair) Run(ctx context.Context, now time.Time) (RepairReport, error) {
 	return r.report, err
 }
 
-func (r *Repair) replaceIfCorrupt(ctx context.Context, listed object) error {
+func (r *Repair) replaceIfDamaged(ctx context.Context, listed object) error {
 	_, data, err := readObject(ctx, r.Store, listed.key)
 	r.mutex.Lock()
 	r.report.CheckedObjectCount++
@@ -79,7 +84,9 @@ func (r *Repair) replaceIfCorrupt(ctx context.Context, listed object) error {
 	r.mutex.Unlock()
 	switch {
 	case failure.CodeOf(err) == failure.ObjectMissing:
-		return nil // A merge or the expiry has deleted it since the listing.
+		if expected, err := readInventory(ctx, r.Store); err != nil || !slices.Contains(expected, listed) {
+			return err // A merge or the expiry has deleted it since the listing.
+		}
 	case !failure.IsDamage(err):
 		return err
 	}

@@ -27,7 +27,7 @@ const retention = 24 * time.Hour
 
 var startTime = time.Date(2026, 3, 1, 0, 0, 0, 0, time.UTC)
 
-// hookedStore counts the reads of whole objects, and runs beforeGet ahead of each.
+// hookedStore counts the reads of whole objects of records, and runs beforeGet ahead of each.
 type hookedStore struct {
 	objectstore.Store
 	getCount  atomic.Int64
@@ -35,6 +35,9 @@ type hookedStore struct {
 }
 
 func (s *hookedStore) Get(ctx context.Context, key string) (objectstore.Object, error) {
+	if layout.LogInventory.Matches(key) {
+		return s.Store.Get(ctx, key)
+	}
 	if s.getCount.Add(1); s.beforeGet != nil {
 		s.beforeGet()
 	}

@@ -36,6 +36,7 @@ var (
 	UsageSummary       = &Kind{"usage_summary", "usage-summaries/*/*", "BBAU", Immutable, CopyData, DeleteMergedOrExpired, nil}
 	VerificationRecord = &Kind{"verification_record", "verifications/*/*", "BBAU", Immutable, CopyData, DeleteMergedOrExpired, nil}
 	AuditObject        = &Kind{"audit_object", "audit/*/*", "BBAU", Immutable, CopyData, DeleteMergedOrExpired, nil}
+	LogInventory       = &Kind{"log_inventory", "log-inventories/*", "", Register, NotCopied, DeleteWithCluster, nil}
 	StopMarker         = &Kind{"stop_marker", "writer-stops/*", "", Replaceable, CopyEvidence, DeleteWithCluster, nil}
 	MoveMarker         = &Kind{"move_marker", "store-moves/*/*", "", Replaceable, NotCopied, DeleteWithCluster, nil}
 	MirrorBranch       = &Kind{"mirror_branch", "mirror-branches/*/*", "BBRG", Immutable, CopyData, DeleteUnreferenced | DeleteWithTenant, nil}
@@ -54,5 +55,5 @@ var Kinds = []*Kind{
 	CollectionMarker, NameBinding, FormerName, NameMarker, NameHolder, ReservedName, ForkEntry,
 	NodeRecord, Attempt, StopMarker, MoveMarker, MirrorBranch, MirrorIndex, MirrorData, ClusterRecord, ClusterAnchor, Probe,
 	MirrorPurgeNotice, NodePurgeNotice, RecoveryLeftovers, DormantEntry, Watermarks, SourceCopy, AgentTokens, AuditObject,
-	UsageCheckpoint, UsageSummary, VerificationRecord,
+	UsageCheckpoint, UsageSummary, VerificationRecord, LogInventory,
 }
