@@ -87,7 +87,7 @@ func TestForkThatIsBeingCreatedGetsAConcurrentLimit(t *testing.T) {
 		})))
 		f.forkWithToken(owner, name, "racing")
 		require.True(f.t, f.readManifest().Limits.BlocksWrites)
-		f.waitForBlockedWrites("racing")
+		f.requireBlockedTenants(map[string]bool{"racing": true})
 	})
 }
 

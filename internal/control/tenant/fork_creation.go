@@ -38,6 +38,8 @@ func (m *Manager) Fork(ctx context.Context, request fork.Request) (*Tenant, chai
 	created, err := task.creation.createTenant(ctx, shared)
 	if failure.IsDamage(err) {
 		shared.forks.ReportDamage(ctx, request.Source.ID, err)
+	} else if err == nil && request.MayFollowAnySource {
+		created.catchUpWithSource(ctx, request.Source)
 	}
 	return created, plan.Base.Position, err
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -24,6 +25,11 @@ const (
 	// countForkMethod counts a live fork against a quota, and returns the limits of its holder.
 	countForkMethod     peer.Method[countForkRequest, manifest.Limits] = "count-fork"
 	inheritLimitsMethod peer.Method[chain.TenantID, struct{}]          = "inherit-limits"
+	// readLimitsMethod needs format 6.
+	readLimitsMethod peer.Method[chain.TenantID, manifest.Limits] = "read-limits"
+
+	// sourceCheckTimeout bounds the delay of a fork's reply by a source that has stopped answering.
+	sourceCheckTimeout = 2 * time.Second
 
 	propagationBatchSize   = 256
 	propagationConcurrency = 32
@@ -41,6 +47,29 @@ func (t *Tenant) startInheritance() {
 	t.host.tasks.Go(func(ctx context.Context) {
 		t.retryWhileLoaded(ctx, func() error { return t.inheritLimits(ctx) })
 	})
+}
+
+// catchUpWithSource precedes the reply to the creation of a fork, whose limits are those that source had at its start.
+// A change in between has found no fork to ask. Without one, this makes a peer call and no store request.
+func (t *Tenant) catchUpWithSource(ctx context.Context, source ownercall.Reference) {
+	limits := t.getBackup().Manifest().Limits
+	if !limits.InheritsMaxSize && !limits.InheritsBlockWrites {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, sourceCheckTimeout)
+	defer cancel()
+	sourceLimits, err := ownercall.Call(ctx, t.host.owners, source, readLimitsMethod, source.ID)
+	if err == nil && limits.Inherit(sourceLimits, t.getSizeBytes()) {
+		_ = t.inheritLimits(ctx) // startInheritance repeats it.
+	}
+}
+
+func (m *Manager) readLimits(ctx context.Context, id chain.TenantID) (manifest.Limits, error) {
+	source, err := m.Load(ctx, id)
+	if err != nil {
+		return manifest.Limits{}, err
+	}
+	return source.getBackup().Manifest().Limits, nil
 }
 
 // inheritLimits has the holder of a live fork's quota count it, and copies the limits that it inherits.

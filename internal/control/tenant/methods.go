@@ -28,6 +28,7 @@ func HandlePeers(server *peer.Server, getManager func() (*Manager, error)) {
 	peer.HandleWith(server, getManager, tokensMethod, (*Manager).readTokens)
 	peer.HandleWith(server, getManager, countForkMethod, (*Manager).countFork)
 	peer.HandleWith(server, getManager, inheritLimitsMethod, (*Manager).inheritLimits)
+	peer.HandleWith(server, getManager, readLimitsMethod, (*Manager).readLimits)
 	peer.HandleWith(server, getManager, revocationsMethod, (*Manager).serveRevocations)
 	peer.HandleWith(server, getManager, offerMethod, (*Manager).acceptOffer)
 	peer.HandleWith(server, getManager, awaitHydrationMethod, (*Manager).awaitHydration)
