@@ -30,7 +30,7 @@ Listing a row that did change is harmless, so the hook need only prove a change.
 
 Consecutive keys are one range. Beyond 16,384 ranges in a transaction or 4,096 in a summary, the counts decide: if the commit has as many changed rows of each kind as operations, it hid none. Otherwise, and for a commit without a summary, each reverted row that still exists is `unverified`. `merge_columns` judges by changed values alone, and so reverts both kinds.
 
-A transaction that changes no page takes no txid. Giving it one would make its keys durable, but breaks that promise and costs each unchanged save a replicated commit. Its keys instead wait in the owner's memory for the next commit, and a revert reads them there. A restart or move in between forgets them.
+A transaction that changes no page takes no txid. Giving it one would make its keys durable, but breaks that promise and costs each unchanged save a replicated commit. Its keys instead wait in the owner's memory for the next commit, and a revert reads them there. A stop or a move [passes them on](bugs/v91-w221-unchanged-write-is-only-in-memory.md), and a crash forgets them.
 
 ## Parents
 

@@ -56,6 +56,7 @@ func (l *load) loadTenant(ctx context.Context) (lifecycle.Event, error) {
 		return lifecycle.Event{}, err
 	}
 	tenant := newTenant(l.executor, current.Name)
+	tenant.loadPendingRewrites(current)
 	// Adopt starts jobs. One that opened the files without the manifest would skip the check of their role.
 	tenant.database.filesMutex.Lock()
 	tenant.backup.Store(shared.Backups.Adopt(l.current, source{tenant}))

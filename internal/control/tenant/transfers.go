@@ -111,6 +111,7 @@ func (s transferSource) CountRequests() int {
 func (s transferSource) PauseRequests() {
 	s.requests.pause()
 	s.database.endSessions()
+	s.storePendingRewrites(s.host.tasks.Context())
 }
 
 func (s transferSource) AllowReads(confirm func(context.Context) error) {

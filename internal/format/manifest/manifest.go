@@ -83,6 +83,8 @@ type Manifest struct {
 	Rewinds []Rewind `json:"rewinds,omitempty"`
 	// Restores, ascending, lists the latest in-place restores and resets with an idempotency key. It needs format 5.
 	Restores []RestoreRecord `json:"restores,omitempty"`
+	// PendingRewrites needs format 6.
+	PendingRewrites PendingRewrites `json:"pending_rewrites,omitzero"`
 	// Lineage, if not nil, ends at or before Compacted. It needs format 5. Use GetLineage.
 	Lineage *Lineage `json:"lineage,omitempty"`
 	// Lost, ascending and disjoint, lists the transactions that Damaged makes unrestorable, and Gaps.
@@ -103,6 +105,13 @@ type Manifest struct {
 	Mirror *MirrorState `json:"mirror,omitempty"`
 
 	unknown unknownField
+}
+
+// PendingRewrites has the rows that transactions wrote after Txid without changing a page, as a former owner
+// knew them. Changes has the encoding of commitlog.Changes. A later commit makes it obsolete.
+type PendingRewrites struct {
+	Txid    chain.Txid `json:"txid"`
+	Changes []byte     `json:"changes"`
 }
 
 // PendingName records a creation or undeletion whose name is not known to be bound yet.

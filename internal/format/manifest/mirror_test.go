@@ -14,7 +14,7 @@ var fieldsThatFollowData = []string{
 	"Tenant", "Name", "PageSize", "CreatedAt", "ExpiredAt", "PurgedAt", "DormantAt", "ExpiresAt", "Origin",
 	"Owner", "Writer", "IsWitnessed", "PlacedUntil", "FormerOwners", "Standby",
 	"Compacted", "Archives", "Generations", "Pins", "Held", "DamagedHeldKeys", "Recovered",
-	"StrictQuotesAfter", "Limits", "ForkSlots", "Horizon", "UncertainTimes", "Damaged", "Gaps", "Rewinds", "Restores", "Lineage",
+	"StrictQuotesAfter", "Limits", "ForkSlots", "Horizon", "UncertainTimes", "Damaged", "Gaps", "Rewinds", "Restores", "PendingRewrites", "Lineage",
 	"Lost", "SkippedData", "Unreported", "PendingDamage", "Hold", "Garbage", "Verification", "Branches", "Mirror",
 }
 

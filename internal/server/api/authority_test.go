@@ -13,7 +13,7 @@ import (
 
 func requireStatusCode(t *testing.T, node *apitest.Node, expected int, token, target, body string, headers ...string) {
 	t.Helper()
-	response, content := node.SendRequest(token, target, body, headers...) //nolint:bodyclose // SendRequest closes it.
+	response, content := node.SendRequest(token, target, body, headers...)
 	require.Equal(t, expected, response.StatusCode, "%s: %s", target, content)
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
+	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 )
 
 func TestUnclosedStreamsOfAnotherTenantDoNotFailAnIdleStreamsWrite(t *testing.T) {
@@ -35,4 +36,17 @@ func TestFullTableEvictsTheOldestBatonIfNoOwnerExceedsItsShare(t *testing.T) {
 		require.Equal(t, BatonUnused, table.redeemID(id))
 	}
 	require.Empty(t, table.unused.byOwner)
+}
+
+func TestUnclosedStreamsOfManyTenantsDoNotFailAnIdleStreamsWrite(t *testing.T) {
+	s := startServer(t, Options{}, engine.Limits{})
+	idle := s.postPipeline("", buildExecute(insertSQL)).Baton
+	for index := range maxUnusedBatons {
+		s.server.batons.issueID(batonOrigin{owner: resource.Owner(fmt.Sprint(index / ownerBatonShare))}, nil)
+	}
+	var violation error
+	if code := s.postPipeline(idle, buildExecute(insertSQL)).getFirstCode(); code != "" {
+		violation = fmt.Errorf("the write failed with %s", code)
+	}
+	knownbug.ExpectFailure(t, "v57", "failed with outcome_unknown", violation)
 }

@@ -208,6 +208,7 @@ func (e *runningEpoch) stop() {
 
 // shutDown publishes the tail of the log and seals it, so that the store alone holds every commit.
 func (n *node) shutDown(ctx context.Context, current *runningEpoch) error {
+	current.Tenants.StorePendingRewrites(ctx)
 	current.stop()
 	n.faults.MarkStable()
 	ctx, cancel := progress.WithStallTimeout(ctx, sealTimeout)

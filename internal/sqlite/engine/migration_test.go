@@ -7,6 +7,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 	"bilberry.dev/bilberry/internal/sqlite/engine/enginetest"
+	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 )
 
 func openWithCascade(t *testing.T) (*enginetest.Fixture, *engine.Session) {
@@ -85,4 +86,9 @@ func TestAnnouncedRebuildOfAParentWhoseCheckNamesItsTable(t *testing.T) {
 	requireValue(t, session, "SELECT count(*) FROM child JOIN parent USING (id)", 1)
 	executeAll(t, session, "DELETE FROM parent")
 	requireValue(t, session, "SELECT count(*) FROM child", 0)
+}
+
+func TestPushDropsAParentBeforeItsChild(t *testing.T) {
+	_, session := openWithCascade(t)
+	knownbug.ExpectFailure(t, "v56", "refer to the dropped table", session.ExecuteScript(t.Context(), "DROP TABLE parent; DROP TABLE child"))
 }

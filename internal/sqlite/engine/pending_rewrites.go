@@ -43,7 +43,7 @@ func (p *PendingRewrites) add(tables []commitlog.Rewrites, isComplete bool) {
 	}
 	for index := range tables {
 		table := &tables[index]
-		table.HasUncountedRows, table.IsIncomplete = table.IsIncomplete, false
+		table.HasUncountedRows, table.IsIncomplete = table.HasUncountedRows || table.IsIncomplete, false
 		for position := range table.Ranges {
 			table.Ranges[position].IsReplaced = false
 		}
@@ -55,6 +55,21 @@ func (p *PendingRewrites) add(tables []commitlog.Rewrites, isComplete bool) {
 	if p.isIncomplete = p.isIncomplete || !isComplete || len(p.tables) > maxPendingTables; p.isIncomplete {
 		p.tables = nil
 	}
+}
+
+// Encode returns the rewrites for AddEncoded, or nil if there are none.
+func (p *PendingRewrites) Encode() []byte {
+	tables, isComplete := p.List()
+	if len(tables) == 0 && isComplete {
+		return nil
+	}
+	return []byte(commitlog.Changes{HasRowCounts: true, ListsRewrites: isComplete, Rewrites: tables}.Encode())
+}
+
+// AddEncoded adds a result of Encode, as on a later owner of the database.
+func (p *PendingRewrites) AddEncoded(encoded []byte) {
+	changes, isKnown := commitlog.DecodeChanges(string(encoded))
+	p.add(changes.Rewrites, isKnown && changes.ListsRewrites)
 }
 
 // clear follows the commit that has listed the rewrites.
