@@ -47,7 +47,8 @@ func (h *requestHandler) deferRefusal(body *requestBody, request *streamRequest,
 	if isDeferred = h.stream.session.BeginAbortedTransaction(err); isDeferred {
 		request.writeEmptyResult(h.wire)
 	} else {
-		_, h.hasLostBegin = h.stream.session.AppendState(nil)
+		kind, _ := inspectBaton(body.baton)
+		h.hasLostBegin = kind == streamPortable
 	}
 	return isDeferred
 }

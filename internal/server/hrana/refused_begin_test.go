@@ -71,3 +71,41 @@ func TestBeginThatTheOwnerRefusesAbortsItsTransactionOverHTTP(t *testing.T) {
 	}
 	s.requireValues("later")
 }
+
+func TestBeginThatAnAuditRefusesAbortsItsTransactionOverHTTP(t *testing.T) {
+	for _, begin := range []string{"BEGIN", buildSequence("BEGIN")} {
+		s := startServer(t, Options{}, engine.Limits{TransactionTimeout: time.Hour})
+		response := s.postPipeline("", buildExecute("SELECT 1"))
+		s.target.AdmitStatements = func([]string) error { return failure.Errorf(failure.RateLimited, "refused") }
+		for _, step := range [][2]string{{begin, ""}, {buildInsert("debit"), codeRateLimited}, {"ROLLBACK", ""}} {
+			response = s.postPipeline(response.Baton, buildRequest(step[0]))
+			response.requireCodes(t, step[1])
+			s.target.AdmitStatements = nil
+		}
+		s.requireValues("")
+	}
+}
+
+func TestBeginThatIsWaitingWhenItsDatabaseClosesLeavesNoPortableStream(t *testing.T) {
+	s := startServer(t, Options{}, engine.Limits{TransactionTimeout: time.Hour})
+	baton, closed := s.postPipeline("", buildExecute("SELECT 1")).Baton, make(chan struct{})
+	s.SetHooks(enginetest.Hooks{AdmitWrite: func() error {
+		go func() {
+			defer close(closed)
+			s.Database.Close()
+		}()
+		require.Eventually(t, func() bool {
+			session, err := s.Database.OpenSession(t.Context(), true)
+			if err == nil {
+				session.Close()
+			}
+			return err != nil
+		}, time.Minute, time.Millisecond)
+		return failure.Errorf(failure.Unavailable, "the tenant is being moved")
+	}})
+	response := s.postPipeline(baton, buildExecute("BEGIN IMMEDIATE"))
+	<-closed
+	if kind, _ := inspectBaton(response.Baton); response.Code == "" {
+		require.NotEqual(t, streamPortable, kind)
+	}
+}
