@@ -33,7 +33,7 @@ var recoveryRules = map[string]string{
 	"Tenant": unchanged, "Name": unchanged, "PageSize": unchanged, "CreatedAt": unchanged, "ExpiredAt": unchanged,
 	"PurgedAt": unchanged, "ExpiresAt": unchanged, "Origin": unchanged, "IsWitnessed": unchanged, "Retention": unchanged,
 	"StrictQuotesAfter": unchanged, "Limits": unchanged, "Horizon": unchanged, "Restores": unchanged, "Verification": unchanged,
-	"DamagedHeldKeys": unchanged,
+	"DamagedHeldKeys": unchanged, "PendingRewrites": unchanged,
 	// The next revocation of all tokens skips the epochs that the original may have used.
 	"Tokens": unchanged,
 
