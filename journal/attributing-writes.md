@@ -34,6 +34,6 @@ On an idle machine, with `--size-scale 0.1 --duration 15s`, `2fc3acf0` without t
 
 ## What remains
 
-A store to a mapping, or a write below the file system, raises no event. A write in a checkpoint's milliseconds, through a descriptor that cannot be told from a connection's, raises the same events as the checkpoint alone. Only reading every page separates such histories, hence assumption A6 of the [guarantees](../docs/use/guarantees.md#assumptions).
+A store to a mapping, or a write below the file system, raises no event. A write in a checkpoint's milliseconds, through a descriptor that cannot be told from a connection's, raises the same events as the checkpoint alone. Only reading every page separates such histories, hence the [known issue t355](bugs/t355-unreported-write-to-a-followed-file.md).
 
-A connection that is opened, overlaps a checkpoint, and is closed without a statement looks like `dd`, and so does `touch`. At first each cost a resync: 4 to 10 uncaptured periods in 15 s, with 5 such connections or 15 `touch` commands a second beside 240 commits a second. Comparing the file while the commits wait leaves 0 to 2 (three alternating runs of each, at load 80), and the lag is the time to read the file. If the checkpoint has passed two unread commits, the second may have replaced a changed page, and the first one's txid would lack that change. Accepting that would widen A6, so [those commits share a txid](bugs/w504-unused-connection-causes-resyncs.md).
+A connection that is opened, overlaps a checkpoint, and is closed without a statement looks like `dd`, and so does `touch`. At first each cost a resync: 4 to 10 uncaptured periods in 15 s, with 5 such connections or 15 `touch` commands a second beside 240 commits a second. Comparing the file while the commits wait leaves 0 to 2 (three alternating runs of each, at load 80), and the lag is the time to read the file. If the checkpoint has passed two unread commits, the second may have replaced a changed page, and the first one's txid would lack that change. Accepting that would widen t355, so [those commits share a txid](bugs/w504-unused-connection-causes-resyncs.md).

@@ -13,8 +13,8 @@ test-agent: install-better-sqlite3 ## Test the agent with better-sqlite3 too (ne
 
 test-agent-long: install-better-sqlite3 ## Compare every txid with the writer's record under faults, for AGENT_SEED_COUNT seeds
 	for seed in $$(seq $(AGENT_SEED_COUNT)); do \
-		BILBERRY_TEST_JAVASCRIPT=1 BILBERRY_AGENT_SEED=$$seed $(GO) test ./test/agent -count=1 \
-			-run 'TestCaptureMatchesEveryCommit|TestKilledAgentSkipsNoCommitSilently' || exit; \
+		BILBERRY_TEST_JAVASCRIPT=1 BILBERRY_AGENT_SEED=$$seed BILBERRY_AGENT_SESSIONS=200 $(GO) test ./test/agent -count=1 \
+			-run 'TestCaptureMatchesEveryCommit|TestKilledAgentSkipsNoCommitSilently|TestRandomApplicationsGiveOnlyStatesOfTheFile' || exit; \
 	done
 
 measure-cutover: ## Measure how long a cutover pauses writes, for a database of CUTOVER_MB (needs twice that on disk)
