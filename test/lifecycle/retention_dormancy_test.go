@@ -487,6 +487,7 @@ func TestAuditFindsDamageToADormantTenant(t *testing.T) {
 				runWithDormancy(t, func(f *fixture) {
 					f.deleteUntilDormant()
 					f.waitUntilFilesAreRemoved(f.owner)
+					f.deleteCompactedPacks()
 					key := f.listKeys(kind)[0]
 					putBack := f.saveObjects(key)
 					f.damageObjects(action, key)

@@ -160,10 +160,8 @@ func (e *Expirer) attemptHistoryExpiry(ctx context.Context) error {
 	if err := e.restoreMissingPins(ctx); err != nil {
 		return err
 	}
-	for _, root := range expiry.ListRoots() {
-		if err := verify.CheckSnapshot(ctx, store, root); err != nil {
-			return err
-		}
+	if err := expiry.checkRootSnapshots(ctx, store); err != nil {
+		return err
 	}
 	trial := planned.Clone()
 	if err := expiry.ApplyTo(trial, cutoff, e.Tenant.Clock.Now()); err != nil {

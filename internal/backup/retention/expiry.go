@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"bilberry.dev/bilberry/internal/backup/resources"
+	"bilberry.dev/bilberry/internal/backup/verify"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
@@ -124,9 +125,18 @@ func listExpiries(ctx context.Context, store objectstore.Store, m *manifest.Mani
 	return expiries, nil
 }
 
-// ListRoots returns the generations whose snapshot becomes the only path to their base.
-func (e *Expiry) ListRoots() []manifest.Generation {
+// listRoots returns the generations whose snapshot becomes the only path to their base.
+func (e *Expiry) listRoots() []manifest.Generation {
 	return append([]manifest.Generation{e.Oldest}, e.Detached...)
+}
+
+func (e *Expiry) checkRootSnapshots(ctx context.Context, store objectstore.Store) error {
+	for _, root := range e.listRoots() {
+		if err := verify.CheckSnapshot(ctx, store, root); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // WriteRemainder stores the retained part of a partly expired archive. It must precede ApplyTo.
@@ -145,7 +155,7 @@ func (e *Expiry) ApplyTo(m *manifest.Manifest, cutoff, now chain.Time) error {
 	isStale := func(root manifest.Generation) bool {
 		return !canBeOldest(m, root, cutoff) || !m.HasUsableSnapshot(root)
 	}
-	if m.IsTombstone() || !slices.Equal(m.Archives, e.archives) || slices.ContainsFunc(e.ListRoots(), isStale) ||
+	if m.IsTombstone() || !slices.Equal(m.Archives, e.archives) || slices.ContainsFunc(e.listRoots(), isStale) ||
 		len(m.ListBypassingRewinds(e.Oldest.Base.Txid)) != len(e.Detached) {
 		return ErrStale
 	}
