@@ -67,14 +67,14 @@ func (t *Tenant) restoreFrom(
 		return outcome, err
 	}
 	defer releaseKey()
-	if err := t.checkWritable(); err != nil {
-		return outcome, err
-	}
 	isUndeletion, target := t.IsDeleted(), restoreTarget{tenant: t}
 	if repeated, err := t.findRepeatedRestore(ctx, parameters); err != nil {
 		return outcome, err
 	} else if repeated != nil {
 		return *repeated, nil
+	}
+	if err := t.checkWritable(); err != nil {
+		return outcome, err
 	}
 	// A running task refuses deletions and moves, so the wait for an unpublished point precedes it.
 	if target.reader, target.position, err = resolve(ctx); err != nil {

@@ -6,6 +6,8 @@ import (
 	"net/url"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/server/client"
 )
 
 const undoKeySuffix = "-undo"
@@ -20,6 +22,10 @@ func (r *Runner) undoRestore(ctx context.Context, journal *Journal, tenant Tenan
 	if !isRecorded {
 		var err error
 		applied, err = r.requestRestore(ctx, tenant, adminapi.RestoreRequest{IdempotencyKey: journal.job.ID, DryRun: true})
+		// A node looks for the key before it refuses a read-only tenant.
+		if failure.CodeOf(err) == failure.Conflict && r.isReadOnly(ctx, tenant) {
+			return Result{State: StateUnchanged}, nil
+		}
 		if err != nil || applied.State != StateDoneEarlier {
 			return Result{State: StateUnchanged}, err
 		}
@@ -27,6 +33,13 @@ func (r *Runner) undoRestore(ctx context.Context, journal *Journal, tenant Tenan
 	return r.requestRestore(ctx, tenant, adminapi.RestoreRequest{
 		Point: adminapi.Point{Txid: applied.UndoTxid}, IdempotencyKey: journal.job.ID + undoKeySuffix, DryRun: r.IsDryRun,
 	})
+}
+
+// isReadOnly reports whether the status of tenant shows that it follows a file or that its writes are blocked.
+func (r *Runner) isReadOnly(ctx context.Context, tenant Tenant) bool {
+	status, err := retryCall(ctx, r, func(cluster *client.Client) (adminapi.TenantStatus, error) { return cluster.GetStatus(ctx, tenant.Name) })
+	blocksWrites := status.Settings.BlockWrites != nil && *status.Settings.BlockWrites
+	return err == nil && status.ID == tenant.ID && (status.Source != nil || blocksWrites)
 }
 
 func (r *Runner) requestRestore(ctx context.Context, tenant Tenant, request adminapi.RestoreRequest) (Result, error) {
