@@ -7,6 +7,8 @@ import (
 	"os"
 	"os/signal"
 	"regexp"
+	"strings"
+	"unicode/utf8"
 
 	"github.com/ergochat/readline"
 	"github.com/spf13/cobra"
@@ -23,6 +25,9 @@ var (
 
 // A statement is cancelled by abandoning its request, which loses the response and the stream.
 var errEntryCancelled = errors.New("cancelled; an open transaction is abandoned, and a commit may have completed")
+
+// The line editor replaces each invalid byte, so nothing tells it from a typed U+FFFD.
+var errReplacedCharacter = errors.New("the entry has U+FFFD or a byte that is not UTF-8; set the terminal to UTF-8, or write char(65533)")
 
 var errPromptInterrupted = errors.New("interrupted by a signal")
 
@@ -80,9 +85,12 @@ func runEntry(ctx context.Context, command *cobra.Command, stream *client.Stream
 		return skipEntry(command, script)
 	}
 	var err error
-	if dotCommand != nil {
+	switch {
+	case strings.ContainsRune(script, utf8.RuneError):
+		err = errReplacedCharacter
+	case dotCommand != nil:
 		err = runDotCommand(ctx, command, stream, dotCommand[1], dotCommand[2])
-	} else {
+	default:
 		err = runScript(ctx, command, stream, script)
 	}
 	if err != nil && ctx.Err() != nil {

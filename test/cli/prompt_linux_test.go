@@ -124,3 +124,11 @@ func TestPromptRunsNothingOfATransactionThatDidNotBegin(t *testing.T) {
 		require.Contains(t, p.enterLine("UPDATE orders SET item = item;"), "1 row changed", lines)
 	}
 }
+
+func TestPromptRefusesAnEntryThatIsNotUTF8(t *testing.T) {
+	s, _ := startShop(t)
+	p := s.startPrompt("shop")
+	p.readUntil("shop> ")
+	assert.Contains(t, p.enterLine("INSERT INTO orders VALUES ('caf\xe9');"), "not UTF-8")
+	assert.NotContains(t, s.run("sql", "shop", selectOrders), "caf")
+}
