@@ -62,9 +62,11 @@ commit to a read-only tenant until "tenant cutover" makes that writable. After a
 			return commandOutput{}, err
 		}
 		defer func() { _ = input.Close() }()
-		_, isJournalChecked := input.(*stableFileReader)
-		upload, err := newUpload(ctx, input, size, isJournalChecked ||
-			slices.Contains(overrides, adminapi.AllowMissingWAL))
+		allowsWALMode := slices.Contains(overrides, adminapi.AllowMissingWAL)
+		if _, isJournalChecked := input.(*stableFileReader); isJournalChecked && !allowsWALMode {
+			allowList, allowsWALMode = strings.Join(append(*allowed, string(adminapi.AllowMissingWAL)), ","), true
+		}
+		upload, err := newUpload(ctx, input, size, allowsWALMode)
 		if err != nil {
 			return commandOutput{}, err
 		}

@@ -28,7 +28,7 @@ const (
 	AllowUnterminated ImportOverride = "unterminated"
 	AllowInvalidUTF8  ImportOverride = "invalid_utf8"
 	AllowNewRowIDs    ImportOverride = "new_rowids"
-	// AllowMissingWAL matters only to the command. A node imports such a file, and reports it.
+	// AllowMissingWAL accepts a database in WAL mode. The command sets it for a file beside which it has found no WAL.
 	AllowMissingWAL ImportOverride = "missing_wal"
 )
 

@@ -38,7 +38,7 @@ paths:
         - {name: dry_run, in: query, description: Check an import and create nothing., schema: {type: boolean}}
         - name: allow
           in: query
-          description: Accept a dump that is `empty` or `unterminated`, or has `invalid_utf8` or `new_rowids`. Separate by commas.
+          description: Accept a dump that is `empty` or `unterminated`, or has `invalid_utf8` or `new_rowids`, or a database in WAL mode (`missing_wal`). Separate by commas.
           schema: {type: string}
         - {name: retention, in: query, description: This and the following give an import its TenantSettings., schema: {type: string}}
         - {name: double_quoted_strings, in: query, schema: {type: boolean}}

@@ -47,7 +47,7 @@ func readPrefix(file io.ReaderAt) ([]byte, error) {
 }
 
 // checkHeader sets the page size of report, and removes the part of a page that follows the database.
-func checkHeader(file vfs.File, report *adminapi.ImportReport) error {
+func checkHeader(file vfs.File, options Options, report *adminapi.ImportReport) error {
 	header, readError := readPrefix(file)
 	size, sizeError := file.Size()
 	if err := errors.Join(readError, sizeError); err != nil {
@@ -58,6 +58,11 @@ func checkHeader(file vfs.File, report *adminapi.ImportReport) error {
 	}
 	report.PageSize = chain.DecodePageSize(header)
 	if IsWALMode(header) {
+		err := options.refuseUnlessAllowed(adminapi.AllowMissingWAL, "the database is in WAL mode, so its latest transactions may be in a -wal file, "+
+			"which the upload lacks; upload a copy made with VACUUM INTO")
+		if err != nil {
+			return err
+		}
 		report.Differences = append(report.Differences, newNote("wal_not_imported",
 			"the file is in WAL mode; if it had a -wal file when it was copied, those transactions are absent"))
 	}

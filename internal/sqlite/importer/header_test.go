@@ -31,7 +31,7 @@ func FuzzCheckHeader(f *testing.F) {
 		defer file.Close()
 
 		var report adminapi.ImportReport
-		if err := checkHeader(file, &report); err != nil {
+		if err := checkHeader(file, Options{Overrides: []adminapi.ImportOverride{adminapi.AllowMissingWAL}}, &report); err != nil {
 			require.Equal(t, failure.InvalidRequest, failure.CodeOf(err))
 			return
 		}

@@ -19,7 +19,8 @@ import (
 	"bilberry.dev/bilberry/internal/sqlite/importer"
 )
 
-var testOptions = importer.Options{FS: vfs.OS, MemoryBytes: 64 << 20}
+// testOptions are those of the command for a named file, which has no -wal file.
+var testOptions = importer.Options{FS: vfs.OS, MemoryBytes: 64 << 20, Overrides: []adminapi.ImportOverride{adminapi.AllowMissingWAL}}
 
 // runStock runs script in the sqlite3 shell, which is independent of the embedded library.
 func runStock(t *testing.T, path, script string) string {

@@ -52,7 +52,7 @@ func PrepareDatabase(
 	}
 	progress.Report(ctx, "check", 0, 0)
 	err := withFile(options.FS, path, func(file vfs.File) error {
-		if err := checkHeader(file, &report); err != nil {
+		if err := checkHeader(file, options, &report); err != nil {
 			return err
 		}
 		usesMath := false
