@@ -16,8 +16,7 @@ func acceptAnyManifest(*manifest.Manifest) error { return nil }
 func (t *Tenant) MarkPurged(ctx context.Context, check func(*manifest.Manifest) error) error {
 	return t.runExplicitAfter(ctx, acceptAnyManifest, nil, func(ctx context.Context) error {
 		if len(t.Manifest().ListForkPins()) > 0 {
-			t.pins.RequestCheck()
-			if err := t.pins.ReleasePins(ctx); err != nil {
+			if err := t.pins.ReleasePinsForPurge(ctx); err != nil {
 				return err
 			}
 		}

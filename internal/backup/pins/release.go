@@ -85,13 +85,24 @@ func (r *Registry) RequestCheck() { r.isCheckRequested.Store(true) }
 
 // ReleasePins removes the due pins of the forks that no longer need this tenant.
 func (r *Registry) ReleasePins(ctx context.Context) error {
+	retention := cmp.Or(r.GetRetention(r.Committer.Manifest()), maxForkTimeout)
+	return r.releasePins(ctx, r.Tenant.Clock.Now(), r.Tenant.FindCutoff(min(max(retention, minForkTimeout), maxForkTimeout)))
+}
+
+// ReleasePinsForPurge is ReleasePins for every pin. It does not wait for a fork that has no manifest yet, whose creation then fails.
+func (r *Registry) ReleasePinsForPurge(ctx context.Context) error {
+	return r.releasePins(ctx, scheduler.Never, scheduler.Never)
+}
+
+// releasePins checks the pins that are due by dueCutoff. It fences each fork without a manifest whose pin was created by fenceCutoff.
+func (r *Registry) releasePins(ctx context.Context, dueCutoff, fenceCutoff chain.Time) error {
 	if r.isCheckRequested.Swap(false) {
 		r.lastCheck.Store(0)
 	}
 	previous := r.Committer.Manifest()
 	now, period := r.Tenant.Clock.Now(), r.GetRetention(previous)
-	states := r.readForkStates(ctx, slices.DeleteFunc(previous.ListForkPins(),
-		func(pin manifest.Pin) bool { return r.findDueTime(pin, period) > now }))
+	states := r.readForkStates(ctx, fenceCutoff, slices.DeleteFunc(previous.ListForkPins(),
+		func(pin manifest.Pin) bool { return r.findDueTime(pin, period) > dueCutoff }))
 	err := r.removePins(ctx, func(m *manifest.Manifest) {
 		var remaining []manifest.Pin
 		for _, pin := range m.Pins {
@@ -135,7 +146,7 @@ func (r *Registry) applyState(m *manifest.Manifest, pin *manifest.Pin, state for
 	return state != forkIndependent
 }
 
-func (r *Registry) readForkStates(ctx context.Context, pins []manifest.Pin) map[chain.TenantID]forkState {
+func (r *Registry) readForkStates(ctx context.Context, fenceCutoff chain.Time, pins []manifest.Pin) map[chain.TenantID]forkState {
 	type outcome struct {
 		fork  chain.TenantID
 		state forkState
@@ -143,7 +154,7 @@ func (r *Registry) readForkStates(ctx context.Context, pins []manifest.Pin) map[
 	proofs := semaphore.NewWeighted(proofConcurrency)
 	outcomes := parallel.Map(ctx, parallel.FromSlice(pins), parallel.Window[manifest.Pin]{Capacity: checkConcurrency},
 		func(ctx context.Context, pin manifest.Pin) (outcome, error) {
-			state, err := r.readForkState(ctx, pin, proofs)
+			state, err := r.readForkState(ctx, pin, fenceCutoff, proofs)
 			if state == forkDependent && failure.IsDamage(err) {
 				err = errors.Join(err, r.Notifier.SendDamageReport(ctx, pin.Fork, []string{failure.From(err).Key}))
 			}
@@ -159,9 +170,8 @@ func (r *Registry) readForkStates(ctx context.Context, pins []manifest.Pin) map[
 	return states
 }
 
-// readForkState never returns forkIndependent with an error. It fences a fork that
-// has had no manifest for the whole fork timeout, so that it cannot appear later.
-func (r *Registry) readForkState(ctx context.Context, pin manifest.Pin, proofs *semaphore.Weighted) (forkState, error) {
+// readForkState never returns forkIndependent with an error. A fork that it fences cannot appear later.
+func (r *Registry) readForkState(ctx context.Context, pin manifest.Pin, fenceCutoff chain.Time, proofs *semaphore.Weighted) (forkState, error) {
 	store, now := r.Tenant.Store, r.Tenant.Clock.Now()
 	// Most checks find a fork that keeps its pin, which needs no proof.
 	if fork, err := catalog.ReadManifest(ctx, store, pin.Fork); err == nil && pin.IsForkCreated && fork.Manifest.IsShared() {
@@ -169,8 +179,7 @@ func (r *Registry) readForkState(ctx context.Context, pin manifest.Pin, proofs *
 	}
 	fork, err := catalog.ReadVerified(ctx, store, pin.Fork)
 	if errors.Is(err, objectstore.ErrNotFound) && !pin.IsForkCreated {
-		retention := cmp.Or(r.GetRetention(r.Committer.Manifest()), maxForkTimeout)
-		if r.Tenant.FindCutoff(min(max(retention, minForkTimeout), maxForkTimeout)) < pin.CreatedAt {
+		if fenceCutoff < pin.CreatedAt {
 			return forkUnknown, nil
 		}
 		fork, err = catalog.FenceManifest(ctx, store, pin.Fork, now)

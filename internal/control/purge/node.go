@@ -1,6 +1,7 @@
 package purge
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +18,7 @@ import (
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/deletion"
+	"bilberry.dev/bilberry/internal/store/garbage"
 	"bilberry.dev/bilberry/internal/store/layout"
 )
 
@@ -24,6 +26,8 @@ const (
 	// noticeInterval bounds the delay of a node that missed a purge and did not restart or lose its epoch.
 	noticeInterval    = time.Hour
 	noticeConcurrency = 4
+	// anyNode is in the key of the notices of eraseLateUploads. No node has that id.
+	anyNode = "~"
 	// releaseDelay lets the tenants release the records that a compaction has covered.
 	releaseDelay = 300 * time.Millisecond
 )
@@ -124,7 +128,30 @@ func (s *Service) followNotices(ctx context.Context) {
 		if !contextutil.Sleep(ctx, delay) {
 			return
 		}
+		if err := s.eraseLateUploads(ctx); err != nil && ctx.Err() == nil {
+			slog.Warn("erasing the late uploads of a purged tenant failed and will be repeated", "error", err)
+		}
 	}
+}
+
+// eraseLateUploads deletes the objects of each purged tenant once more, when the store can no longer apply a
+// write that has timed out. The sweep of its stream does that for a pack.
+func (s *Service) eraseLateUploads(ctx context.Context) error {
+	ids, err := catalog.ListPurgeNotices(ctx, s.Store, layout.NodePurgeNotice.FormatKey(anyNode))
+	for _, id := range ids {
+		tombstone, tenantErr := catalog.ReadVerified(ctx, s.Store, id)
+		if tenantErr == nil && tombstone.Manifest.IsPurged() {
+			if time.Duration(s.Streams.Clock.Now()-tombstone.Manifest.PurgedAt).Abs() < s.GCGrace {
+				continue
+			}
+			tenantErr = deletion.DeleteAll(ctx, s.Store, garbage.ProvePurged(ctx, s.Store, tombstone.Manifest))
+		}
+		if tenantErr == nil {
+			tenantErr = deletion.DeleteDisposable(ctx, s.Store, layout.NodePurgeNotice.FormatKey(anyNode, id))
+		}
+		err = cmp.Or(err, tenantErr)
+	}
+	return err
 }
 
 func (s *Service) applyNotices(ctx context.Context) error {

@@ -94,6 +94,9 @@ func (e *erasure) eraseEverywhere(ctx context.Context) error {
 	if err := catalog.WritePurgeNotice(ctx, e.Store, layout.MirrorPurgeNotice.FormatKey(e.id)); err != nil {
 		return err
 	}
+	if err := catalog.WritePurgeNotice(ctx, e.Store, layout.NodePurgeNotice.FormatKey(anyNode, e.id)); err != nil {
+		return err
+	}
 	// A manifest does not name every former owner, replica and standby, so every node searches its own disk.
 	nodes, err := cluster.ListNodeIDs(ctx, e.Store)
 	if err != nil {

@@ -50,6 +50,7 @@ type Options struct {
 	Logs       *replication.Service
 	Streams    *stream.Eraser
 	Known      *KnownTenants
+	GCGrace    time.Duration
 	// EraseOperations discards what the API remembers of the calls to the tenant of tombstone.
 	EraseOperations func(tombstone *manifest.Manifest)
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"bilberry.dev/bilberry/internal/backup/mirror"
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
@@ -30,6 +31,10 @@ type markRequest struct {
 func (s *Service) describeTenant(ctx context.Context, m *manifest.Manifest, isDryRun bool) (adminapi.PurgeResult, error) {
 	result := adminapi.NewPurgeResult(m.Name, m.Tenant, isDryRun)
 	result.DeletedAt, result.PurgedAt, result.Marks = m.DeletedAt.AsTime(), adminapi.NewOptionalTime(m.PurgedAt), listMarkNames(m)
+	// Only a listing finds a fork whose pin is released.
+	if _, err := mirror.WaitForFreshListing(ctx, s.Store); err != nil {
+		return result, err
+	}
 	forks, err := catalog.ReadForks(ctx, s.Store, m)
 	for _, fork := range forks {
 		// An expired fork keeps its data until its garbage is collected, and for as long as it has forks.

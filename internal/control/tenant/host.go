@@ -45,6 +45,7 @@ type host struct {
 	heapBudget    *engine.HeapBudget
 	restoreBudget *restore.Budget
 	pastPoints    *pastsql.Pool
+	downloads     downloadSet
 	hydrations    *admission.HydrationQueue
 	revocations   *revocationLeases
 	fileFailures  fileFailures

@@ -101,19 +101,21 @@ func (t *Tenant) restorePosition(ctx context.Context, position chain.Position, o
 	return action.MarkTransient(err)
 }
 
-// RestoreToFile restores point into an unlinked file, which the caller closes.
+// RestoreToFile restores point into an unlinked file, which the caller closes. The end of ctx and a purge close it too.
 func (t *Tenant) RestoreToFile(ctx context.Context, point chain.Point) (vfs.File, chain.Position, error) {
 	position, err := t.resolvePoint(ctx, t.host.Store, point)
 	if err != nil {
 		return nil, position, err
 	}
-	var file vfs.File
-	output := t.host.newTemporaryFile(t.share, resource.Normal)
-	if err = t.restorePosition(ctx, position, output); err == nil {
-		file, err = output.openUnlinked()
-	}
-	if err != nil {
-		output.remove()
-	}
+	file, err := t.host.downloads.openFile(ctx, t.id, func(ctx context.Context) (file vfs.File, err error) {
+		output := t.host.newTemporaryFile(t.share, resource.Normal)
+		if err = t.restorePosition(ctx, position, output); err == nil {
+			file, err = output.openUnlinked()
+		}
+		if err != nil {
+			output.remove()
+		}
+		return file, err
+	})
 	return file, position, err
 }

@@ -61,7 +61,7 @@ func (m *Manager) EraseCopies(ctx context.Context, tombstone *catalog.Verified) 
 		}
 		return current.local.ErasePurged(tombstone)
 	})
-	err = errors.Join(err, shared.following.RemoveCopyOf(tombstone.Manifest))
+	err = errors.Join(err, shared.following.RemoveCopyOf(tombstone.Manifest), shared.downloads.endDownloadsOf(ctx, id))
 	shared.pastPoints.ClosePointsOf(id)
 	shared.BlockCache.RemoveIf(func(key blockcache.Key) bool {
 		return strings.Contains(key.Object, id.String()) || strings.Contains(key.Object, string(id[:])) ||

@@ -94,6 +94,12 @@ func (e *Eraser) EraseFromOwnStream(ctx context.Context, tenant chain.TenantID) 
 	if err := e.deleteOwnSegments(ctx, tenant); err != nil {
 		return err
 	}
+	// The store may have applied a timed-out write of a pack after an earlier purge deleted that.
+	if stored := w.getStoredIndex(); !w.hasPackHolder() {
+		if err := w.deleteVoidPacks(ctx, &stored.Index, ""); err != nil {
+			return err
+		}
+	}
 	if err := w.checkPacksLack(ctx, tenant, lastCandidate); err != nil {
 		return errors.Join(err, compactionErr)
 	}

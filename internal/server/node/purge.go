@@ -13,7 +13,7 @@ import (
 func (n *node) startPurgeService(current *runningEpoch) *purge.Service {
 	return purge.Start(current.lifetime, purge.Options{
 		Store: n.store, Membership: n.membership, Tenants: current.Tenants, Log: current.log, Logs: n.replication, Known: &n.knownPurges,
-		EraseOperations: n.operations.EraseOperations,
+		EraseOperations: n.operations.EraseOperations, GCGrace: n.config.GCGrace,
 		Streams: &stream.Eraser{
 			Store: n.store, Clock: n.clock.Now, CompactedTxid: n.readCompactedTxid,
 			Writer: current.Writer, CompactTail: current.Tenants.CompactTail,
