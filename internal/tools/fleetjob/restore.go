@@ -37,7 +37,9 @@ func (r *Runner) undoRestore(ctx context.Context, journal *Journal, tenant Tenan
 
 // isReadOnly reports whether the status of tenant shows that it follows a file or that its writes are blocked.
 func (r *Runner) isReadOnly(ctx context.Context, tenant Tenant) bool {
-	status, err := retryCall(ctx, r, func(cluster *client.Client) (adminapi.TenantStatus, error) { return cluster.GetStatus(ctx, tenant.Name) })
+	status, err := retryCall(ctx, r, func(cluster *client.Client) (adminapi.TenantStatus, error) {
+		return cluster.GetStatus(ctx, tenant.Name)
+	})
 	blocksWrites := status.Settings.BlockWrites != nil && *status.Settings.BlockWrites
 	return err == nil && status.ID == tenant.ID && (status.Source != nil || blocksWrites)
 }
