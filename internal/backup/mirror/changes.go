@@ -56,6 +56,22 @@ func (m *Mirror) noteChange(id chain.TenantID, noticedAt time.Time) *tenantStatu
 	return status
 }
 
+// noteDependentChanges keeps the retry intervals from adding up along a chain of forks. It needs the mutex.
+func (m *Mirror) noteDependentChanges(attempt *tenantSync, state State) {
+	// This process may not be the one that has written the state.
+	if state == StateCurrent && attempt.stored.hasState() {
+		for _, pin := range attempt.stored.ListForkPins() {
+			if fork := m.outdated[pin.Fork]; fork != nil && (fork.State == StateWaiting || fork.isRunning) {
+				m.noteChange(pin.Fork, time.Now())
+			}
+		}
+	}
+	// Another shard tells this one of no progress. A source that is itself a shared fork is small enough to mirror twice.
+	if state == StateWaiting && attempt.awaitedFork != (chain.TenantID{}) && m.statuses[attempt.awaitedFork] == nil {
+		m.noteChange(attempt.awaitedFork, time.Now())
+	}
+}
+
 // isDue spaces the attempts on a tenant that stays outdated, since a fork may wait minutes for the copy of its source.
 func (s *tenantStatus) isDue(now time.Time) bool {
 	delay := min(max(now.Sub(s.outdatedSince)/4, retryInterval), maxRetryInterval)

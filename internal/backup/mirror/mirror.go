@@ -165,6 +165,7 @@ func (m *Mirror) finishAttempt(attempt *tenantSync, report TenantReport, isManif
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.updateCount += attempt.swapCount
+	m.noteDependentChanges(attempt, report.State)
 	status := m.statuses[report.ID]
 	status.TenantReport, status.garbageDueAt = report, attempt.findGarbageDueTime()
 	status.attemptedAt, status.isRunning, status.revision, status.witnessETag = time.Now(), false, 0, ""

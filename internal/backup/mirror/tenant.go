@@ -89,6 +89,8 @@ type tenantSync struct {
 	swapCount int64
 	// isRepeated is set if the previous attempt has read the same manifest, so that a missing object was not collected.
 	isRepeated bool
+	// awaitedFork, if not zero, is the source without a mirrored state for which the tenant waits, and is itself a shared fork.
+	awaitedFork chain.TenantID
 	// damagedKeys has the objects that a move has copied, or tried to, although the source has no intact copy.
 	damagedKeys keySet
 }
@@ -304,6 +306,9 @@ func (s *tenantSync) checkBaseIsMirrored(ctx context.Context, next *manifest.Man
 		isMirrored = tail.Head.Txid >= parent.Txid
 	}
 	if err == nil && !isMirrored {
+		if !source.hasState() && len(next.Generations) > 0 && len(next.Generations[0].Ancestors) > 0 {
+			s.awaitedFork = parent.Tenant
+		}
 		return newStateError(StateWaiting, "it is a fork of txid %d of tenant %q, which is not mirrored yet", parent.Txid, parent.TenantName)
 	}
 	return err

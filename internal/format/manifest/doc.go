@@ -213,7 +213,9 @@
 //	`from_time`                      The first time at which a commit may be lost.
 //	`generation`, `key`              The generation of `parent`, and the first pack that the lost log lacks.
 //	`distance`                       Format 5: 10^14 in place of 10^12, after `cluster recover`. `key` is then the
-//	                                 manifest's.
+//	                                 manifest's, or else the unusable object before which the tenant ends. In that
+//	                                 case `base` less `distance` is the last known txid, and the mirror index of
+//	                                 the one stream in `former_streams` locates the txids after `parent`.
 //	`recovered`                      Format 3: the last position after `parent` whose packs have returned.
 //	                                 Segments before the gap lead to it, and it restores; `base` does not follow
 //	                                 from it.
