@@ -173,3 +173,20 @@ func TestRangeRevertLinksOnlyTheRowsOfCommitsThatMoveKeys(t *testing.T) {
 	require.Equal(t, []string{`t {"id":1} changed`, `t {"id":8} changed`}, describeConflicts(report))
 	require.Equal(t, "2 'b'; 3 'c'; 8 'later'", d.query("SELECT * FROM t"))
 }
+
+func TestUndoShowsALaterOneThatItHasReplacedAParent(t *testing.T) {
+	t.Parallel()
+	for _, definition := range parentDefinitions {
+		for _, isRestore := range []bool{false, true} {
+			d := openTenant(t, enginetest.Options{}, "CREATE TABLE p"+definition+"; CREATE TABLE c(code REFERENCES p(code)); INSERT INTO p(code, serial) VALUES (1, 'bob')",
+				"DELETE FROM p; INSERT INTO p(code, serial) VALUES (1, 'eve')", "INSERT INTO c SELECT code FROM p", "DELETE FROM c")
+			if isRestore {
+				d.requireRestore(adminapi.RestoreTableRequest{Table: "p", Replace: true})
+			} else {
+				d.revert(2, failOnConflict)
+			}
+			require.Equal(t, []string{`c {"rowid":1} foreign_key`}, describeConflicts(d.revert(4, skipConflicts)), definition)
+			require.Equal(t, "'bob'", d.query("SELECT serial FROM p"))
+		}
+	}
+}

@@ -95,9 +95,11 @@ func (h *historyScan) followParents() {
 			continue
 		}
 		h.reassignedParents = append(h.reassignedParents, parent)
-		if p != nil && len(parent.key) == 1 && slices.EqualFunc(key.ParentColumns, []string{parent.key[0].name}, isSameName) {
+		if p != nil && parent.findMask(key.ParentColumns) != allColumns {
 			// The summary of the revert then shows a later revert that the row is another one.
-			h.execute("UPDATE " + parent.keys + " SET is_moved = 1 WHERE operation = 'update' AND k0 IN (" + p.selectReassigned() + ")")
+			formerKey := joinEach(key.ParentColumns, ", ", func(_ int, name string) string { return fmt.Sprint("i.b", parent.findColumn(name)) })
+			h.execute("UPDATE " + parent.keys + " SET is_moved = 1 WHERE id IN (SELECT k.id" +
+				parent.selectPending(false, "k.operation = 'update' AND ("+formerKey+") IN ("+p.selectReassigned()+")") + ")")
 		}
 		if added := h.addFollowedKey(childSide, key); added != nil {
 			rangeKeys = append(rangeKeys, added)

@@ -17,6 +17,8 @@ type restoredReference struct {
 	history, outcome *followedKey
 	// children is nil if the restored table is the child. It has the keys to which live rows have come to refer.
 	children *followedKey
+	// isReassigned is the result of buildIsReassigned.
+	isReassigned string
 }
 
 // followReferences compares the commits since the restored point, before the write lock. The caller closes the result.
@@ -125,13 +127,12 @@ func (r *tableRestore) checkReferences(live schema) {
 		return "main." + quote(table)
 	}
 	for _, c := range r.restoredReferences {
-		condition := r.buildIsReassigned(c, live)
-		if condition == "" {
+		if c.isReassigned = r.buildIsReassigned(c, live); c.isReassigned == "" {
 			continue
 		}
 		check := foreignKeyCheck{ForeignKey: c.ForeignKey}
 		query := "SELECT count(*) FROM " + qualify(c.Child) + " c WHERE EXISTS (SELECT 1 FROM " + qualify(c.Parent) + " p WHERE " +
-			check.buildParentMatch("+") + " AND " + condition + ")"
+			check.buildParentMatch("+") + " AND " + c.isReassigned + ")"
 		if c.children != nil && !c.children.isLost && isSameName(c.children.table, c.Child) {
 			query += " AND (" + joinNames("+c.", c.ChildColumns) + ") IN (" + c.children.selectKeys() + ")"
 		}
@@ -139,6 +140,18 @@ func (r *tableRestore) checkReferences(live schema) {
 		if r.report.OrphanCount += count; count > 0 && !r.request.AllowOrphans {
 			r.refuse("the database is unchanged, because %d rows of table %.100q may get another parent, since their keys in %.100q have or may have "+
 				"passed to other rows after txid %d; set new_name and copy the other rows, or set allow_orphans", count, c.Child, c.Parent, r.past.getTxid())
+		}
+	}
+}
+
+// recordReplacedParents writes the restored rows that take their keys back from others a second time.
+// The summary of the restore then shows a later undo that they are no updates of those.
+func (r *tableRestore) recordReplacedParents(staged *tableCopy) {
+	names := joinNames("", staged.listWrittenNames())
+	for _, c := range r.restoredReferences {
+		if c.isReassigned != "" && isSameName(c.Parent, r.target) {
+			r.execute("DELETE FROM main." + quote(r.target) + " AS p WHERE " + c.isReassigned)
+			r.execute(insertInto + "main." + quote(r.target) + "(" + names + ") SELECT " + names + " FROM temp." + quote(r.target) + " p WHERE " + c.isReassigned)
 		}
 	}
 }

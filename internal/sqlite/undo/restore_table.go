@@ -307,6 +307,7 @@ func (r *tableRestore) writeOrdinaryTable(plan restorePlan, attached schema, seq
 	}
 	staged := r.copies[r.source.name]
 	r.writeCopy(staged, r.target)
+	r.recordReplacedParents(staged)
 	r.report.RowCount = staged.rowCount
 	if hasKeyword(r.source.sql, "autoincrement") {
 		r.raiseSequence(r.target, sequence)

@@ -105,7 +105,7 @@ func (x *searchIndex) isDefinedByContent(table string) bool {
 
 // hasStableRowIDs is false if x stores its rows, and no trigger sets or uses their rowids.
 func (x *searchIndex) hasStableRowIDs() bool {
-	return x.kind != sqlscript.StoredText || slices.ContainsFunc(x.writers, (*trigger).usesRowID)
+	return x.kind != sqlscript.StoredText || slices.ContainsFunc(x.writers, func(writer *trigger) bool { return writer.usesRowID(x.name) })
 }
 
 // mayShareDocuments reports whether a trigger of one table may change the entries of another table's rows.

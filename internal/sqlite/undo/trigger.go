@@ -120,12 +120,13 @@ func (t *trigger) listNames(table string) []string {
 	return listTokenNames(text)
 }
 
-// usesRowID reports whether t names another rowid than that of the row for which it fires.
-func (t *trigger) usesRowID() bool {
+// usesRowID reports whether t may set or read a rowid of the table index.
+func (t *trigger) usesRowID(index string) bool {
 	for _, statement := range t.statements {
+		hasIndex := sqlscript.HasName(statement.text, index)
 		for position, token := range statement.tokens {
 			isOwn := position >= 2 && statement.tokens[position-1] == "." && statement.tokens[position-2].Is("new", "old")
-			if !isOwn && slices.ContainsFunc([]string{"rowid", "_rowid_", "oid", "last_insert_rowid"}, token.IsName) {
+			if token.IsName("last_insert_rowid") || hasIndex && !isOwn && slices.ContainsFunc([]string{"rowid", "_rowid_", "oid"}, token.IsName) {
 				return true
 			}
 		}
