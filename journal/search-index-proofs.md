@@ -28,3 +28,15 @@ The entries that a row should have are those that its `INSERT` triggers write, o
 A revert scans the terms of both past states before the write lock: 2.5 s of CPU time for 13 MB of text in 3,000 rows. An index that stores its rows is read only at the reverted rowids, unless `table` is set or SQLite chooses its rowids.
 
 Under the lock, up to 1,000 phrase searches and the token counts show that no later commit has written the reverted documents. They would miss a direct write that only permutes parts of 512 bytes. With more text, `detail` other than `full`, or `columnsize=0`, the live index is scanned under the lock. A rebuild, and a restore of a table whose index is not its own content's, tokenize the table once more under it.
+
+## Refusals
+
+`TestSearchIndexesEqualAReplayOnStockSQLite` with 12 seeds and 16 kinds of index. The former code ran with its assertions turned into counts.
+
+| Call | Calls | Refused before | Refused now |
+|-|-|-|-|
+| Revert | 147 | 11 | 10 |
+| Table restore | 45 | 3 | 8 |
+| Diff script | 192 | 3 | 71 |
+
+Before, 22 reverts and restores and 104 scripts differed from the replay. Now none does.

@@ -12,6 +12,8 @@
 | w225 | `table` omitted `sqlite_sequence`, so an id was issued twice. | The selected table's counter is read from the former state. |
 | v2 | A migration that filled a copy with the mistake's values was overwritten. | Rows that a commit copied under another name are `unverified`. |
 
+The wider property test then found that a revert or restore which gives a key back to its former row looked like an update to the next undo. Both now delete and insert such a row, which their summaries record.
+
 **Cost:** A revert of an update across a table rebuild needs `merge_columns`, because no summary tells a copied value from a written one. Children do not return to a parent that was saved with `REPLACE` and other values, except with `values_only`. A revert of several rows reads its own commits once more, and a restore of a table with foreign keys reads the commits since its point.
 
 **Remaining doubt:** A key update that also changes other columns is missed if the same commit inserts and deletes again exactly as many other rows of the table. So is one that an in-place restore or a revert has undone, or one of a hidden rowid.

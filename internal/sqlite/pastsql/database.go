@@ -19,7 +19,7 @@ type Database struct {
 // Open returns a Database that owns source. confirm must succeed before each response. It replaces options.Gate.
 func Open(source chain.PageSource, options engine.Options, confirm func(context.Context) error) *Database {
 	pages := pagestore.OpenReadOnly(source)
-	options.Gate = readOnlyGate(confirm)
+	options.Gate, options.CheckClock = readOnlyGate(confirm), nil // No write to a temporary table leads to a commit.
 	return &Database{pages: pages, engine: engine.Open(pages, options)}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
@@ -125,6 +126,10 @@ func (s *script) checkRebuilds(ctx context.Context) error {
 		return err
 	}
 	defer session.Close()
+	if to, timeout := s.diff.states[toSide], s.diff.options.Engine.Limits.QueryTimeout; timeout > 0 {
+		const bytesPerTimeout = 64 << 20 // One statement tokenizes all of an index's content.
+		ctx = engine.WithQueryTimeout(ctx, timeout*time.Duration(1+int64(to.pageCount)*int64(to.header.PageSize)/bytesPerTimeout))
+	}
 	query := func(sql string, visit func([]engine.Value), arguments ...engine.Value) {
 		if err == nil {
 			_, err = session.Execute(ctx, &engine.Statement{SQL: sql, Arguments: arguments}, searchindex.RowVisitor(visit))
