@@ -32,6 +32,7 @@ type Members interface {
 	GetClient() *peer.Client
 	ListActiveNodes() []string
 	IsKnownAbsent(node string) bool
+	MayOwnTenants(ctx context.Context, node string) bool
 	GetContactRecord(ctx context.Context, node string) (cluster.Record, error)
 }
 
@@ -58,10 +59,23 @@ func (s *Service) FindTenants(
 	nodes := s.Members.ListActiveNodes()
 	if q.Node != "" && !slices.Contains(nodes, q.Node) {
 		return adminapi.TenantList{}, failure.Errorf(failure.NotFound, "node %.64q is not registered, or is removed", q.Node)
+	} else if q.Node != "" && s.Members.IsKnownAbsent(q.Node) {
+		return s.readAbsentNodePage(ctx, q.Node), ctx.Err()
 	} else if q.Node != "" {
 		nodes = []string{q.Node}
 	}
 	return s.readPage(ctx, q, nodes, after, limit), ctx.Err()
+}
+
+// readAbsentNodePage reports node as missing until the store shows that its tenants have other owners.
+// A query of one node does not ask the node that reassigns them.
+func (s *Service) readAbsentNodePage(ctx context.Context, node string) (page adminapi.TenantList) {
+	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
+	defer cancel()
+	if s.Members.MayOwnTenants(ctx, node) {
+		page.MissingNodes = []string{node}
+	}
+	return page
 }
 
 // Describe returns the entries, without TenantMeasures, of those of names that a node serves.
