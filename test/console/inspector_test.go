@@ -99,7 +99,6 @@ func TestCommitWithoutCountsSaysSoAndPassesFilters(t *testing.T) {
 	b.waitForText("#outcome", "4 later commits")
 	b.evaluateScript(`delete document.hidden`)
 	b.waitForText("#highlight-note", "have no row counts")
-	b.clickElement("#newer-commits")
 	b.waitForText("#commits tbody tr", "No row counts")
 	b.typeText("#commit-table", "customers")
 	b.waitForText("#commits", "listed too, because they may match")

@@ -36,7 +36,7 @@ func answerDryRuns(api http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		body, _ := io.ReadAll(request.Body)
 		if bytes.Contains(body, []byte(`"dry_run":true`)) {
-			newStubResponse(parameters{"dry_run": true, "discarded_commit_count": 2}).ServeHTTP(writer, request)
+			newStubResponse(parameters{"dry_run": true, "discarded_commit_count": 2, "receipt": adminapi.Receipt{Txid: 7}}).ServeHTTP(writer, request)
 			return
 		}
 		api.ServeHTTP(writer, request)

@@ -47,7 +47,7 @@ func TestTypedTimeUsesTheZoneRulesOfTheBrowser(t *testing.T) {
 		b.waitForText(".preview h3", example.shownTime)
 		require.Equal(t, example.expectedTime, requestedTime.Load())
 	}
-	for text, expected := range map[string]string{"2025-03-30 01:30:00": "occurs 0 times", "2025-10-26 01:30:00": "occurs 2 times"} {
+	for text, expected := range map[string]string{"2025-03-30 01:30:00": "does not exist in Europe/Berlin", "2025-10-26 01:30:00": "occurs 2 times"} {
 		b.typeText("#point", text)
 		b.waitForText(".preview", expected)
 	}

@@ -68,7 +68,7 @@ func NewHandler(options Options) http.Handler {
 	mux.Handle("GET "+Path, http.StripPrefix(Path, http.FileServerFS(files)))
 	mux.HandleFunc("POST "+apiPrefix+"/session", sessions.serveLogin)
 	mux.HandleFunc("DELETE "+apiPrefix+"/session", serveLogout)
-	mux.Handle("GET "+apiPrefix+"/session", sessions.requireSession(http.HandlerFunc(serveEmptyObject)))
+	mux.Handle("GET "+apiPrefix+"/session", sessions.requireSession(http.HandlerFunc(sessions.serveSessionID)))
 	mux.Handle("GET "+apiPrefix+"/time", sessions.requireSession(http.HandlerFunc(serveTime)))
 	mux.Handle("GET "+apiPrefix+"/v1/tenants/{name}/download", signalDownloadStatus(sessions.requireSession(forward)))
 	mux.Handle("POST "+apiPrefix+"/query/{name}/{txid}", sessions.requireSession(routeToPastSQL(forward)))

@@ -6,6 +6,7 @@ import (
 	"crypto/cipher"
 	"crypto/hmac"
 	"crypto/sha256"
+	"encoding/hex"
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
@@ -23,6 +24,8 @@ const (
 	sessionLifetime   = 8 * time.Hour
 	maxLoginBytes     = 4 << 10
 	loginReadTimeout  = 10 * time.Second
+	// sessionIDHeader has the session whose caller the page shows. A sign-in in another tab replaces the cookie.
+	sessionIDHeader = "Bilberry-Session-Id"
 )
 
 // sessionManager issues signed session cookies. They need no server state, so every node accepts them.
@@ -150,14 +153,26 @@ func getSessionToken(request *http.Request) string {
 	return token
 }
 
+// deriveSessionID identifies token without revealing it.
+func (m sessionManager) deriveSessionID(token string) string {
+	return hex.EncodeToString(deriveKey("session id", token, m.ClusterSecret))
+}
+
+func (m sessionManager) serveSessionID(writer http.ResponseWriter, request *http.Request) {
+	writeJSON(writer, http.StatusOK, map[string]string{"id": m.deriveSessionID(getSessionToken(request))})
+}
+
 // requireSession also refuses a GET from another origin, because a download is expensive.
 func (m sessionManager) requireSession(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		expectedID := request.Header.Get(sessionIDHeader)
 		switch site, token := request.Header.Get("Sec-Fetch-Site"), m.findToken(request); {
 		case site == "same-site" || site == "cross-site":
 			refuseCrossOrigin(writer, request)
 		case token == "":
 			writeError(writer, failure.Errorf(failure.Unauthorized, "the session is missing or has expired; sign in again"))
+		case expectedID != "" && expectedID != m.deriveSessionID(token):
+			writeError(writer, failure.Errorf(failure.Unauthorized, "a sign-in with another token has replaced the session of this page"))
 		default:
 			next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), tokenKey{}, token)))
 		}

@@ -3,21 +3,31 @@
 /** @import { OperationOptions } from "./operation.js" */
 /** @import { ActionKind } from "./outcome.js" */
 import { createMark, deleteMark, hasErrorCode, loadStatus, reloadStatus, resolvePoint } from "./api.js";
+import { hasAdminRole } from "./caller.js";
 import { createButton, createErrorNotice, createNotice } from "./components.js";
 import { confirmMarkDeletion, confirmNameReuse, confirmRestore, promptForForkName, promptForMark } from "./dialogs.js";
 import { createElement, patchChildren, setChildren } from "./dom.js";
 import { startDownload } from "./download.js";
-import { formatInterval } from "./format.js";
+import { formatScope } from "./format.js";
+import { createMarkExpiryNotice, formatMarkExpiry } from "./marks.js";
 import { findLastChange, isChange, loadLastOperation, runDryRun, startOperation, waitForOperation } from "./operation.js";
 import { createFailure, createProgress, createResult } from "./outcome.js";
 import { createReceipt, describeCommitExactly } from "./receipt.js";
 import { confirmRevert, confirmTableRestore } from "./undo_dialogs.js";
-import { formatTime } from "./zone.js";
+
+/**
+ * Returns the cause for which the node would refuse a restore of the tenant, or "".
+ * @param {TenantStatus} status
+ */
+function findRestoreRefusal(status) {
+  if (status.address !== status.name) return "A tenant that is opened by its ID, as after the reuse of its name, cannot be changed.";
+  return status.deleted_at && !hasAdminRole() ? "The tenant is deleted, and only the role admin can undelete it." : "";
+}
 
 /**
  * @param {TenantStatus} tenant
  * @param {AbortSignal} signal aborts when the page is left
- * @param {() => void} onFinished
+ * @param {(changedTxid?: number) => void} onFinished gets the latest txid after a change of the live database
  */
 export function createActions(tenant, signal, onFinished) {
   const outcome = createElement("div", { id: "outcome", class: "stack", tabindex: "-1", "aria-live": "polite" });
@@ -28,10 +38,12 @@ export function createActions(tenant, signal, onFinished) {
     { id: "mark", label: "Mark this point…", run: markCommit, help: "A name, which keeps it beyond retention." },
     { id: "restore", label: "Restore in place…", run: restoreCommit, help: "Replaces the live database. It can be undone." },
   ];
-  const buttons = choices.map(({ id, label, run }, index) =>
-    createButton(label, { id, class: index === 0 ? "primary" : "" }, () => runExclusively(async () => selectedCommit && run(selectedCommit))));
+  // An action can finish between the clicks of a double click.
+  const buttons = choices.map(({ id, label, run }, index) => createButton(label, { id, class: index === 0 ? "primary" : "" },
+    (event) => event.detail <= 1 && runExclusively(async () => selectedCommit && run(selectedCommit))));
   const choiceElements = choices.map(({ help }, index) => createElement("div", "stack compact", buttons[index], createElement("p", "muted", help)));
   const restoreChoice = choiceElements[choices.findIndex((choice) => choice.id === "restore")];
+  const restoreRefusal = restoreChoice.appendChild(createElement("p", { id: "restore-refusal", class: "problem" }));
   /** @type {Receipt | undefined} */
   let selectedCommit;
   let isBusy = false;
@@ -43,15 +55,17 @@ export function createActions(tenant, signal, onFinished) {
   const resolveTxid = (/** @type {number} */ txid) => resolvePoint(tenant, { txid: String(txid) }, signal);
   /** @type {Undo} */
   const undo = {
-    restoreTxid: (txid, warning) => runExclusively(async () => restoreCommit(await resolveTxid(txid), warning)),
-    restoreTableAt: (txid, table) => runExclusively(async () => restoreTable(await resolveTxid(txid), table)),
-    revertCommits: (interval, table) => runExclusively(() => revertCommits(interval, table)),
+    restoreTxid: (txid, warning) => runUndo(async () => restoreCommit(await resolveTxid(txid), warning)),
+    restoreTableAt: (txid, table) => runUndo(async () => restoreTable(await resolveTxid(txid), table)),
+    revertCommits: (interval, table) => runUndo(() => revertCommits(interval, table)),
   };
 
   function updateButtons() {
     // The calls that change something need the tenant's name.
     const isReadOnly = tenant.address !== tenant.name;
-    buttons.forEach((button) => (button.disabled = isBusy || !selectedCommit || (isReadOnly && button.id !== "download")));
+    const refusal = findRestoreRefusal(status);
+    buttons.forEach((button) => (button.disabled = isBusy || !selectedCommit || (button.id === "restore" ? refusal !== "" : isReadOnly && button.id !== "download")));
+    restoreRefusal.textContent = refusal;
     restoreChoice.hidden = Boolean(status.source);
     verifyButton.disabled = isBusy || isReadOnly;
   }
@@ -70,6 +84,18 @@ export function createActions(tenant, signal, onFinished) {
     isBusy = false;
     updateButtons();
     if (document.activeElement === document.body && trigger instanceof HTMLElement) trigger.focus();
+  }
+
+  /**
+   * A receipt keeps its undo button after the tenant is deleted, or has lost its name.
+   * @param {() => Promise<void>} action
+   */
+  function runUndo(action) {
+    return runExclusively(async () => {
+      const refusal = findRestoreRefusal(status);
+      if (refusal) throw new Error(refusal);
+      await action();
+    });
   }
 
   function revealOutcome() {
@@ -97,9 +123,10 @@ export function createActions(tenant, signal, onFinished) {
     shownOperation = undefined;
     setChildren(outcome, createProgress(kind));
     revealOutcome();
-    setOutcome(await produceResult().catch((error) => createFailure(kind, error)));
+    const result = await produceResult().catch((error) => createFailure(kind, error));
+    setOutcome(result);
     if (document.activeElement === outcome) revealOutcome();
-    onFinished();
+    onFinished(result instanceof HTMLElement || result.kind === "verify" || result.kind === "fork" ? undefined : result.result.commit_txid);
   }
 
   /** @param {Operation} started */
@@ -124,10 +151,11 @@ export function createActions(tenant, signal, onFinished) {
         holder = await loadStatus(body.name).catch((error) => {
           if (!hasErrorCode(error, "tenant_not_found")) throw error;
         });
-        if (holder?.deleted_at) throw new Error(`“${body.name}” is the name of a deleted tenant, which needs a second confirmation`);
+        if (!holder?.deleted_at) return;
+        throw new Error(`“${body.name}” is the name of a deleted tenant, which ${hasAdminRole() ? "needs a second confirmation" : "only the role admin can reuse"}`);
       },
     });
-    if (holder?.deleted_at && !signal.aborted && (await confirmNameReuse(holder))) await runOperation("fork", { body });
+    if (holder?.deleted_at && hasAdminRole() && !signal.aborted && (await confirmNameReuse(holder))) await runOperation("fork", { body });
   }
 
   /**
@@ -155,22 +183,25 @@ export function createActions(tenant, signal, onFinished) {
   /** @type {(interval: TxidInterval, table: string) => Promise<void>} */
   async function revertCommits(interval, table) {
     const body = await confirmRevert(tenant, interval, table);
-    if (body) await runOperation("revert", { body, subject: formatInterval(interval) });
+    if (body) await runOperation("revert", { body, subject: formatScope(interval, table) });
   }
 
   /** @type {(commit: Receipt, table: string) => Promise<void>} */
   async function restoreTable(commit, table) {
     const body = await confirmTableRestore(tenant, commit, table);
-    if (body) await runOperation("restore-table", { body });
+    if (body) await runOperation("restore-table", { body, subject: table });
   }
 
   /** @param {Receipt} commit */
   async function markCommit(commit) {
-    const body = await promptForMark(`Mark a point of ${tenant.name}`, commit);
+    status = await reloadStatus(tenant, signal);
+    const body = await promptForMark(`Mark a point of ${tenant.name}`, { status, commit });
     if (!body) return;
     await showOutcome("mark", async () => {
-      const { name, receipt, expires_at: expiresAt } = await createMark(tenant, { ...body, txid: commit.txid });
-      return createReceipt("Mark created", { Tenant: tenant.name, Mark: name, ...describeCommitExactly(receipt), Expires: expiresAt ? formatTime(expiresAt) : "Never" });
+      const mark = await createMark(tenant, { ...body, txid: commit.txid });
+      const receipt = createReceipt("Mark created", { Tenant: tenant.name, Mark: mark.name, ...describeCommitExactly(mark.receipt), Expires: formatMarkExpiry(status, mark) });
+      receipt.append(createMarkExpiryNotice(status) || "");
+      return receipt;
     });
   }
 

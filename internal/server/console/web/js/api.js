@@ -11,6 +11,19 @@ export class ApiError extends Error {
 
 const requestTimeout = 30_000;
 let clockOffset = 0;
+let session = { id: "", hasEnded: true };
+
+/** @param {string} id of the session in which later requests must run; the node refuses them in any other */
+export function bindSession(id) {
+  session = { id, hasEnded: false };
+}
+
+/** Dispatches "sessionend" on window, once for each session. */
+function endSession() {
+  if (session.hasEnded) return;
+  session.hasEnded = true;
+  dispatchEvent(new Event("sessionend"));
+}
 
 /** Returns the node's time in Unix milliseconds. It is up to one second behind. */
 export function getServerTime() {
@@ -36,6 +49,7 @@ export function isOutcomeUnknown(error) {
  * @property {Record<string, string>} [query]
  * @property {object} [body]
  * @property {string} [prefer] the Prefer header of a POST
+ * @property {boolean} [isUnbound] lets the request run in any session
  * @property {number} [timeout] in milliseconds
  * @property {AbortSignal} [signal]
  */
@@ -51,18 +65,22 @@ function tagInexactNumber(_, value, context) {
 }
 
 /**
- * Dispatches "sessionend" on window if the session has expired.
+ * Dispatches "sessionend" on window if the session has expired or was replaced.
  * @param {string} path relative to /console/api/
  * @param {RequestOptions} options
  * @returns {Promise<any>} the response body
  */
-export async function callApi(path, { method, query, body, prefer, timeout = requestTimeout, signal } = {}) {
+export async function callApi(path, { method, query, body, prefer, isUnbound, timeout = requestTimeout, signal } = {}) {
+  const requestSession = isUnbound ? undefined : session;
   let response, result;
   try {
     response = await fetch(`api/${path}${query ? `?${new URLSearchParams(query)}` : ""}`, {
       method,
       body: JSON.stringify(body),
-      headers: method === "POST" ? { "Content-Type": "application/json", ...(prefer && { Prefer: prefer }) } : {},
+      headers: {
+        ...(requestSession && { "Bilberry-Session-Id": requestSession.id }),
+        ...(method === "POST" && { "Content-Type": "application/json" }), ...(prefer && { Prefer: prefer }),
+      },
       signal: AbortSignal.any([AbortSignal.timeout(timeout), ...(signal ? [signal] : [])]),
     });
     result = JSON.parse(await response.text(), tagInexactNumber);
@@ -73,7 +91,7 @@ export async function callApi(path, { method, query, body, prefer, timeout = req
   }
   signal?.throwIfAborted();
   clockOffset = Date.parse(response.headers.get("Date") ?? "") - Date.now() || 0;
-  if (response.status === 401) dispatchEvent(new Event("sessionend"));
+  if (response.status === 401 && requestSession === session) endSession();
   if (!response.ok && typeof result?.code !== "string") {
     throw new ApiError({ code: "outcome_unknown", message: `the response, with HTTP status ${response.status}, is not from a node` });
   }

@@ -8,7 +8,7 @@ import { formatCount, formatDiscardedCommits, formatError, formatQuantity } from
 import { findLastChange, loadLastOperation, runDryRun, startOperation, waitForOperation } from "./operation.js";
 import { createReceipt } from "./receipt.js";
 import { parseTypedPoint } from "./typed_time.js";
-import { formatPreciseTime } from "./zone.js";
+import { formatTime } from "./zone.js";
 
 /**
  * @typedef {object} Step the result of a call for one tenant
@@ -97,7 +97,7 @@ function confirmRestores(tenants) {
         // A repetition would replace the txid that undoes the first restore.
         return previous?.receipt.txid === step.plan.receipt.txid ? { text: "This tab has already restored it to that point." } : step;
       });
-      return summarizePlans(steps, "Restore", point.timestamp && createElement("p", {}, `Last commits at or before ${formatPreciseTime(point.timestamp)}`));
+      return summarizePlans(steps, "Restore", point.timestamp && createElement("p", {}, `Last commits at or before ${formatTime(point.timestamp)}`));
     },
   });
 }
@@ -118,28 +118,37 @@ function confirmUndos(tenants) {
 
 // The tab has one run at a time, whose progress and receipt outlast the page.
 const outcome = createElement("div", { id: "outcome", class: "stack", "aria-live": "polite" });
-let isBusy = false;
-addEventListener("beforeunload", (event) => isBusy && event.preventDefault());
+/** @type {AbortController | undefined} aborts when the run must start no further tenant */
+let runController;
+addEventListener("beforeunload", (event) => runController && event.preventDefault());
+addEventListener("sessionend", () => runController?.abort());
 
 /** @type {(title: string, tenants: TenantReference[], run: (tenant: TenantReference) => Promise<string>) => Promise<void>} */
 async function runWithReceipt(title, tenants, run) {
   const bar = createElement("progress", { max: `${tenants.length}`, value: "0", "aria-label": "Progress" });
   setChildren(outcome, createElement("div", "card", bar, createElement("p", "muted", "Keep this tab open until all tenants are done.")));
-  isBusy = true;
+  const controller = (runController = new AbortController());
+  let unknownCount = 0;
   const steps = await runForEach(tenants, tabSignal, async (tenant) => {
     try {
+      if (controller.signal.aborted) throw new Error("it was not started, because the session had ended");
       return { text: await run(tenant) };
     } catch (error) {
-      throw isOutcomeUnknown(error) ? new Error(`it may or may not have completed. ${formatError(error)}`) : error;
+      if (!isOutcomeUnknown(error)) throw error;
+      unknownCount++;
+      throw new Error(`it may or may not have completed. ${formatError(error)}`);
     } finally {
       bar.value++;
     }
   });
-  isBusy = false;
-  const failedCount = steps.filter((step) => step.hasFailed).length;
-  setChildren(outcome, failedCount > 0 && createNotice("bad", `It failed for ${formatQuantity(failedCount, "tenant")}`, "The receipt starts with the failures."),
-    createReceipt(`${title} ${formatCount(steps.length - failedCount)} of ${formatQuantity(steps.length, "tenant")}`,
-      steps.map((step) => [step.tenant.name, step.text])));
+  if (runController !== controller) return;
+  runController = undefined;
+  const succeededCount = steps.filter((step) => !step.hasFailed).length, failedCount = steps.length - succeededCount - unknownCount;
+  const total = `${formatCount(succeededCount)} of ${formatQuantity(steps.length, "tenant")}`;
+  setChildren(outcome,
+    failedCount > 0 && createNotice("bad", `It failed for ${formatQuantity(failedCount, "tenant")}`, "The receipt starts with the failures."),
+    unknownCount > 0 && createNotice("warning", `It may or may not have completed for ${formatQuantity(unknownCount, "tenant")}`, "Check their pages before you repeat it."),
+    createReceipt(`${title} ${total}${unknownCount > 0 ? `, and possibly ${formatCount(unknownCount)} more` : ""}`, steps.map((step) => [step.tenant.name, step.text])));
 }
 
 /** @type {(title: string, steps: Step[] | undefined, isUndo: boolean) => Promise<void>} */
@@ -159,14 +168,17 @@ async function markTenants(tenants) {
   if (body) await runWithReceipt("Marked", tenants, async (tenant) => `Mark ${body.name} at txid ${(await createMark(tenant, body)).receipt.txid}.`);
 }
 
+/** Also stops a run, and discards its receipt. */
 export function clearBulkOutcome() {
+  runController?.abort();
+  runController = undefined;
   setChildren(outcome);
 }
 
 /** @param {() => TenantReference[]} listSelected */
 export function createBulkActions(listSelected) {
   /** @type {(id: string, label: string, run: (tenants: TenantReference[]) => Promise<void>) => HTMLElement} */
-  const createAction = (id, label, run) => createButton(label, { id, class: "small" }, () => (isBusy ? outcome.scrollIntoView() : run(listSelected())));
+  const createAction = (id, label, run) => createButton(label, { id, class: "small" }, () => (runController ? outcome.scrollIntoView() : run(listSelected())));
   return {
     outcome,
     buttons: [

@@ -1,9 +1,9 @@
 // The row diff of the selected commit, or of a range that has it at one end.
 /** @import { DiffPage, InspectorTab, RowChange, SchemaChange, TenantStatus, Tone, Undo } from "./types.js" */
-import { ApiError, readTenantResource } from "./api.js";
+import { ApiError, hasErrorCode, readTenantResource } from "./api.js";
 import { createBadge, createButton, createInput, createLabelled, createPager, createTable, readFieldValues } from "./components.js";
 import { createElement } from "./dom.js";
-import { formatInterval, formatQuantity } from "./format.js";
+import { formatQuantity, formatScope } from "./format.js";
 import { Panel } from "./panel.js";
 import { typingDelay } from "./tasks.js";
 import { createRowFields, createValue, formatLiteral } from "./values.js";
@@ -26,7 +26,7 @@ function createValuesCell({ before, after }) {
     const [from, to] = [former.get(column), current.get(column)];
     const isEqual = from !== undefined && to !== undefined && formatLiteral(from) === formatLiteral(to);
     return !isEqual && createElement("span", "column", createElement("span", "muted", column),
-      from !== undefined && createElement("del", {}, createValue(from)), "→", to !== undefined && createElement("ins", {}, createValue(to)));
+      from !== undefined && createElement("del", {}, createValue(from, to)), "→", to !== undefined && createElement("ins", {}, createValue(to, from)));
   }));
 }
 
@@ -83,15 +83,17 @@ export function createChangesTab(tenant, pageSignal, undo) {
       if (!/^\d{1,15}$/.test(end)) throw new ApiError({ code: "invalid_request", message: `“${end}” is not the number of a transaction` });
       if (interval.last === 0) return [createElement("p", "empty", "This is the tenant’s first state, which no transaction has made.")];
       const query = { from_txid: `${interval.first - 1}`, to_txid: `${interval.last}`, ...(table && { table }) };
-      const { schema_changes: schemaChanges, changes, next_cursor: nextCursor } = await readDiffPage(tenant, query, cursors.at(-1), signal);
-      const isComplete = cursors.length === 0 && !nextCursor;
+      const { schema_changes: schemaChanges, changes, next_cursor: nextCursor } = await readDiffPage(tenant, query, cursors.at(-1), signal).catch((error) => {
+        if (!hasErrorCode(error, "point_expired") || tenant.forked_from?.txid !== interval.first) throw error;
+        throw new Error(`this fork starts at transaction ${interval.first}, so only its source, ${tenant.forked_from.tenant}, has the changes of that transaction`);
+      });
+      const isComplete = cursors.length === 0 && !nextCursor, scope = formatScope(interval, table);
       return [
         createElement("div", "row spread",
           createElement("h3", {}, isComplete
-            ? `${formatQuantity(changes.length, "row")}${schemaChanges.length > 0 ? " and the schema" : ""} changed by ${formatInterval(interval)}`
-            : `Page ${cursors.length + 1} of the changes of ${formatInterval(interval)}`),
-          createButton(`Revert ${interval.first === interval.last ? "this transaction" : "these transactions"}…`,
-            { id: "revert", class: "primary writes" }, () => undo.revertCommits(interval, table))),
+            ? `${formatQuantity(changes.length, "row")}${schemaChanges.length > 0 ? " and the schema" : ""} changed by ${scope}`
+            : `Page ${cursors.length + 1} of the changes of ${scope}`),
+          createButton(`Revert ${scope}…`, { id: "revert", class: "primary writes" }, () => undo.revertCommits(interval, table))),
         schemaChanges.length > 0 && createSchemaTable(schemaChanges, (name) => undo.restoreTableAt(interval.first - 1, name)),
         changes.length > 0 && createChangeTable(changes),
         createPager("diff", ["Previous", "Next"], cursors, nextCursor, showPage),

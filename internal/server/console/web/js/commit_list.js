@@ -42,7 +42,7 @@ export function createCommitList(tenant, pageSignal, onInspect) {
   const updateButton = createButton("Show newer commits", { id: "newer-commits", class: "small", hidden: "" }, () => showPage([]));
   /** @type {TxidInterval} */
   let period = { first: 1, last: 0 };
-  let shownLastTxid = 0, isLossInPeriod = false;
+  let shownLastTxid = 0, expectedTxid = 0, isLossInPeriod = false;
 
   /** @type {(pageEnds: number[], delay?: number) => void} pageEnds has the highest txid of each page after the first */
   function showPage(pageEnds, delay) {
@@ -74,6 +74,10 @@ export function createCommitList(tenant, pageSignal, onInspect) {
       createElement("div", "filters", createLabelled("Table", filters.table), createLabelled("At least this many rows", filters.min_rows),
         createLabelled("Only schema changes", filters.schema_changed)),
       panel.element),
+    /** @param {number} txid of a change that the page has made, which the list shows once the period reaches it */
+    refreshThrough(txid) {
+      expectedTxid = txid;
+    },
     /**
      * The rows do not move by themselves when the period only advances.
      * @type {(status: TenantStatus, interval: TxidInterval, isAdvance: boolean) => void}
@@ -81,7 +85,7 @@ export function createCommitList(tenant, pageSignal, onInspect) {
     setPeriod(status, interval, isAdvance) {
       period = interval;
       isLossInPeriod = status.lost.some((range) => range.from_txid <= period.last && period.first <= range.to_txid);
-      if (isAdvance) updateButton.hidden = period.last <= shownLastTxid;
+      if (isAdvance && !(shownLastTxid < expectedTxid && expectedTxid <= period.last)) updateButton.hidden = period.last <= shownLastTxid;
       else showPage([]);
     },
   };

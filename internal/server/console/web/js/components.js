@@ -6,7 +6,7 @@ import { formatError } from "./format.js";
 
 const maxShownCauseLength = 140;
 
-/** @type {(label: string, attributes: string | Record<string, string>, onClick: () => void) => HTMLButtonElement} */
+/** @type {(label: string, attributes: string | Record<string, string>, onClick: (event: MouseEvent) => void) => HTMLButtonElement} */
 export function createButton(label, attributes, onClick) {
   const button = createElement("button", attributes, label);
   button.type = "button";
@@ -42,7 +42,7 @@ export function createErrorNotice(title, error) {
   return notice;
 }
 
-/** @type {(summary: string, ...children: Child[]) => HTMLElement} */
+/** @type {(summary: Child, ...children: Child[]) => HTMLElement} */
 export function createDisclosure(summary, ...children) {
   return createElement("details", {}, createElement("summary", {}, summary), ...children);
 }

@@ -3,6 +3,7 @@
 import { createButton, createFields, createInput, createLabelled, createNotice, createSelect, readFieldValues } from "./components.js";
 import { createElement } from "./dom.js";
 import { formatDiscardedCommits } from "./format.js";
+import { createMarkExpiryNotice, formatMarkExpiry } from "./marks.js";
 import { Panel } from "./panel.js";
 import { describeCommit } from "./receipt.js";
 import { typingDelay } from "./tasks.js";
@@ -102,15 +103,17 @@ export async function confirmRestore({ name, deleted_at: deletedAt }, commit, pl
 
 /**
  * Returns the name and lifetime of a new mark, as the API takes them.
- * @type {(title: string, commit?: Receipt) => Promise<{name: string} | undefined>}
+ * @type {(title: string, point?: {status: TenantStatus, commit: Receipt}) => Promise<{name: string} | undefined>}
  */
-export async function promptForMark(title, commit) {
-  const fields = { expires_in: createSelect("mark-lifetime", { "": "Never", "24h": "After 1 day", "168h": "After 7 days", "720h": "After 30 days", "8760h": "After 1 year" }) };
+export async function promptForMark(title, point) {
+  const lifetimes = { "": point ? formatMarkExpiry(point.status) : "Never", "24h": "After 1 day", "168h": "After 7 days", "720h": "After 30 days", "8760h": "After 1 year" };
+  const fields = { expires_in: createSelect("mark-lifetime", lifetimes) };
   const name = await promptForText({
     title,
     content: [
-      createElement("p", {}, "A marked point stays restorable until its mark expires or is deleted, beyond retention too."),
-      commit && createFields(describeCommit(commit)), createLabelled("Expires", fields.expires_in),
+      (point && createMarkExpiryNotice(point.status))
+        || createElement("p", {}, "A marked point stays restorable until its mark expires or is deleted, beyond retention too."),
+      point && createFields(describeCommit(point.commit)), createLabelled("Expires", fields.expires_in),
     ],
     label: "Name of the mark (letters, digits, . _ -)",
     button: createElement("button", "primary", "Create mark"),

@@ -16,9 +16,17 @@ export function createElement(tag, attributes, ...children) {
   return element;
 }
 
+/**
+ * Makes the characters visible that would vanish or reorder the text around them, as in a table's name.
+ * @param {string} text
+ */
+function escapeControlCharacters(text) {
+  return text.replace(/(?![\t\n\r])[\p{Cc}\p{Bidi_Control}]/gu, (character) => `\\u${character.charCodeAt(0).toString(16).padStart(4, "0")}`);
+}
+
 /** @type {(parent: Element, ...children: Child[]) => void} */
 export function setChildren(parent, ...children) {
-  parent.replaceChildren(...children.flatMap((child) => (child ? [child] : [])));
+  parent.replaceChildren(...children.flatMap((child) => (child ? [typeof child === "string" ? escapeControlCharacters(child) : child] : [])));
 }
 
 /**

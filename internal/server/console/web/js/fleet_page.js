@@ -46,17 +46,18 @@ function createSummary(fleet) {
   const waitingNames = [...new Set(fleet.nodes.flatMap((node) => node.health.waiting_tenants ?? []))].sort();
   const describeEmptyList = (/** @type {string} */ text) => (isComplete ? text : "None on the nodes that are counted. The others are unknown.");
   const formatTotal = (/** @type {number} */ count) => (isComplete ? formatCount(count) : count > 0 ? `At least ${formatCount(count)}` : "Unknown");
+  const formatTenantTotal = (/** @type {number} */ count) => `${isComplete ? "" : "At least "}${formatQuantity(count, "tenant")}`;
   return [
     unreachableNodes.length > 0 && createNotice("warning", `${formatQuantity(unreachableNodes.length, "node")} did not answer`,
       downNodeIds.length > 0 ? `Any tenant still on ${downNodeIds.slice(0, maxListedNameCount).join(", ")} is down until another node takes it over.` : "",
       "The figures below omit the tenants of unreachable nodes."),
-    downCount > 0 && createNameNotice(`${formatQuantity(downCount, "tenant")} down`,
+    downCount > 0 && createNameNotice(`${formatTenantTotal(downCount)} down`,
       "No log replica answers their node, so reads and writes fail", down, downCount),
     notReadyCount > 0 && createNotice("warning", `${formatQuantity(notReadyCount, "node")} not ready`,
       "The figures below omit the tenants that a starting node has not loaded."),
-    waitingNames.length > 0 && createNameNotice(`${formatQuantity(waitingNames.length, "tenant")} without an owner`,
+    waitingNames.length > 0 && createNameNotice(`${formatTenantTotal(waitingNames.length)} without an owner`,
       "The problems of the nodes below give the cause. Down, and counted as unprotected", waitingNames, waitingNames.length),
-    incompleteCount > 0 && createNameNotice(`${formatQuantity(incompleteCount, "tenant")} with lost history`,
+    incompleteCount > 0 && createNameNotice(`${formatTenantTotal(incompleteCount)} with lost history`,
       "Some transactions are lost, or await their repair", incomplete, incompleteCount),
     storeOutageCount > 0 && createNotice("bad", `${formatQuantity(storeOutageCount, "node")} cannot reach the object store`),
     createElement("div", "statistics",

@@ -28,6 +28,11 @@ export function formatInterval({ first, last }) {
   return first === last ? `transaction ${first}` : `transactions ${first} to ${last}`;
 }
 
+/** @type {(interval: TxidInterval, table: string) => string} table is empty for all tables */
+export function formatScope(interval, table) {
+  return `${formatInterval(interval)}${table && ` in the table “${table}” only`}`;
+}
+
 /** @param {number} byteCount */
 export function formatBytes(byteCount) {
   const units = ["B", "kB", "MB", "GB", "TB", "PB", "EB"];

@@ -3,10 +3,10 @@ import { callApi } from "./api.js";
 import { createErrorNotice } from "./components.js";
 import { createElement, setChildren } from "./dom.js";
 
-/** @type {(brand: HTMLElement, onSignedIn: () => void) => HTMLElement} */
-export function createLoginForm(brand, onSignedIn) {
+/** @type {(brand: HTMLElement, notice: HTMLElement | undefined, onSignedIn: () => void) => HTMLElement} */
+export function createLoginForm(brand, notice, onSignedIn) {
   const input = createElement("input", { id: "token", type: "password", required: "", autocomplete: "current-password" });
-  const errorSlot = createElement("div", "stack");
+  const errorSlot = createElement("div", "stack", notice);
   const form = createElement("form", "card login",
     brand, createElement("h1", {}, "Sign in to the console"),
     createElement("div", "stack compact", createElement("label", { for: "token" }, "Token"), input),

@@ -1,15 +1,24 @@
 // The explanation of a point that cannot be restored, with the nearest restorable ones.
-/** @import { TenantStatus } from "./types.js" */
+/** @import { TenantStatus, TxidRange } from "./types.js" */
 import { containsTime, findLostRange } from "./activity.js";
 import { createButton, createDisclosure, createNotice } from "./components.js";
 import { createElement } from "./dom.js";
 import { formatError } from "./format.js";
-import { formatPreciseTime, formatTime } from "./zone.js";
+import { describeRange } from "./tenant_summary.js";
+import { formatTime } from "./zone.js";
 
-/** @type {(id: "earlier" | "later", txid: number, time: string, selectTxid: (txid: number) => void) => HTMLElement} */
-function createChoice(id, txid, time, selectTxid) {
-  return createElement("div", "row spread", `Nearest ${id} point: ${formatPreciseTime(time)}`,
+/**
+ * Offers a txid, because a range's boundary time can also belong to the adjacent range.
+ * @type {(id: "earlier" | "later", txid: number, selectTxid: (txid: number) => void) => HTMLElement}
+ */
+function createChoice(id, txid, selectTxid) {
+  return createElement("div", "row spread", `Nearest ${id} point: txid ${txid}`,
     createButton("Select", { id, class: "small", "aria-label": `Select the nearest ${id} point` }, () => selectTxid(txid)));
+}
+
+/** @type {(range: TxidRange, time: number) => boolean} */
+function containsTimeInclusive(range, time) {
+  return Date.parse(range.from_time) <= time && time <= Date.parse(range.to_time);
 }
 
 /**
@@ -23,7 +32,7 @@ export function createTooEarlyNotice(status, timestamp, error, selectTxid) {
     : createNotice("bad", "This point is older than the retained history");
   const cause = formatError(error);
   notice.append(cause.includes("id:") ? createElement("p", {}, cause) : createDisclosure("Technical details", cause));
-  return createElement("div", "stack compact", notice, oldest && createChoice("later", oldest.from_txid, oldest.from_time, selectTxid));
+  return createElement("div", "stack compact", notice, oldest && createChoice("later", oldest.from_txid, selectTxid));
 }
 
 /**
@@ -31,14 +40,16 @@ export function createTooEarlyNotice(status, timestamp, error, selectTxid) {
  * @type {(status: TenantStatus, point: {txid: number, time?: number}, selectTxid: (txid: number) => void) => HTMLElement | undefined}
  */
 export function createLostNotice(status, { txid, time = NaN }, selectTxid) {
-  const lost = status.lost.find((range) => containsTime(range, time)) ?? findLostRange(status, txid);
+  // Only the node can resolve a time on the boundary between a restorable range and a lost one.
+  const isRestorable = status.restorable.some((range) => containsTimeInclusive(range, time));
+  const lost = status.lost.find((range) => !isRestorable && containsTime(range, time)) ?? findLostRange(status, txid);
   if (!lost) return undefined;
   const earlier = status.restorable.findLast((range) => range.to_txid < lost.from_txid);
   const later = status.restorable.find((range) => range.from_txid > lost.to_txid);
   return createElement("div", "stack compact",
-    createNotice("bad", "This point is lost", "A backup object that it needs is missing or corrupt."),
-    earlier && createChoice("earlier", earlier.to_txid, earlier.to_time, selectTxid),
-    later && createChoice("later", later.from_txid, later.from_time, selectTxid));
+    createNotice("bad", "This point is lost", "A backup object that it needs is missing or corrupt.", `Lost: ${describeRange(lost)}.`),
+    earlier && createChoice("earlier", earlier.to_txid, selectTxid),
+    later && createChoice("later", later.from_txid, selectTxid));
 }
 
 /**
@@ -46,8 +57,8 @@ export function createLostNotice(status, { txid, time = NaN }, selectTxid) {
  * @type {(status: TenantStatus, time: number, selectTxid: (txid: number) => void) => HTMLElement | undefined}
  */
 export function createUncapturedNotice(status, time, selectTxid) {
-  const range = status.uncaptured?.find((candidate) => containsTime(candidate, time));
+  const range = status.uncaptured?.find((candidate) => containsTimeInclusive(candidate, time));
   return range && createElement("div", "stack compact",
-    createNotice("bad", "The agent did not capture this time", "The state of the source file in this period is unknown."),
-    createChoice("earlier", range.from_txid, range.from_time, selectTxid), createChoice("later", range.to_txid, range.to_time, selectTxid));
+    createNotice("bad", "The agent did not capture this time", `The state of the source file is unknown from ${describeRange(range)}.`),
+    createChoice("earlier", range.from_txid, selectTxid), createChoice("later", range.to_txid, selectTxid));
 }

@@ -1,16 +1,17 @@
 // The page frame, and routing by the URL fragment.
 import { callApi, hasErrorCode } from "./api.js";
-import { clearBulkOutcome } from "./bulk_actions.js";
-import { callerElement, loadCaller } from "./caller.js";
-import { createButton, createErrorNotice } from "./components.js";
+import { callerElement, clearReceipts, loadCaller } from "./caller.js";
+import { createButton, createErrorNotice, createNotice } from "./components.js";
 import { createElement, setChildren } from "./dom.js";
 import { createFleetPage } from "./fleet_page.js";
 import { createLoginForm } from "./login.js";
-import { clearOperations } from "./operation.js";
 import { createSearch } from "./search.js";
+import { pollWhileVisible } from "./tasks.js";
 import { createTenantListPage } from "./tenant_list_page.js";
 import { createTenantPage } from "./tenant_page.js";
 import { createZoneField } from "./zone.js";
+
+const sessionCheckPeriod = 5000;
 
 const main = createElement("main", { tabindex: "-1" });
 const header = createElement("header", { hidden: "" },
@@ -37,28 +38,40 @@ function showPage(title, isSignedIn, createPage) {
 function showRoute() {
   const route = new URLSearchParams(location.hash.slice(1));
   const name = route.get("tenant");
-  if (route.has("tenants")) return showPage("Tenants", true, createTenantListPage);
-  showPage(name || "Fleet", true, (signal) => (name ? createTenantPage(name, route.get("id"), signal) : createFleetPage(signal)));
+  if (route.has("tenants")) showPage("Tenants", true, (signal) => createTenantListPage(route, signal));
+  else showPage(name || "Fleet", true, (signal) => (name ? createTenantPage(name, route.get("id"), signal) : createFleetPage(signal)));
+  // A page may make no other request that would reveal the end of its session.
+  const { signal } = pageController;
+  pollWhileVisible(sessionCheckPeriod, signal, () => callApi("session", { signal }).catch(() => {}));
 }
 
-function showSession() {
-  // Without an answer the page offers everything, and reports what the node refuses.
-  loadCaller().then(showRoute, (error) => hasErrorCode(error, "unauthorized") || showRoute());
+/** @param {HTMLElement} [notice] is shown if there is no valid session */
+function showSession(notice) {
+  const { signal } = pageController;
+  loadCaller().then(showRoute, (error) => {
+    if (!signal.aborted) showLogin(hasErrorCode(error, "unauthorized") ? notice : createErrorNotice("Cannot check the session", error));
+  });
 }
 
-function showLogin() {
-  delete document.body.dataset.role;
-  setChildren(callerElement);
-  showPage("Sign in", false, () => createLoginForm(createBrand(), showSession));
+/** @param {HTMLElement} [notice] */
+function showLogin(notice) {
+  showPage("Sign in", false, () => createLoginForm(createBrand(), notice, () => showSession()));
+}
+
+/** Another tab may have signed in, so the browser may have a valid session. */
+function replaceSession() {
+  if (header.hidden) return;
+  showPage("Sign in", false, () => createElement("p", "empty", "Loading…"));
+  showSession(createNotice("warning", "The session has ended", "It has expired, its token was revoked, or another tab has signed out.",
+    "An action that had started continues. Sign in as the same user to see its receipt."));
 }
 
 function signOut() {
-  clearOperations();
-  clearBulkOutcome();
-  callApi("session", { method: "DELETE" }).then(showLogin, (error) => main.prepend(createErrorNotice("You are still signed in", error)));
+  clearReceipts();
+  callApi("session", { method: "DELETE" }).then(() => showLogin(), (error) => main.prepend(createErrorNotice("You are still signed in", error)));
 }
 
 document.body.append(header, main);
-addEventListener("hashchange", showRoute);
-addEventListener("sessionend", showLogin);
+addEventListener("hashchange", () => header.hidden || showRoute());
+addEventListener("sessionend", replaceSession);
 showSession();

@@ -1,7 +1,7 @@
 // Starts and follows a tenant's asynchronous operation. The tab remembers the last
 // one and the last change, so their progress, receipt and undo button survive a reload.
 /** @import { Operation, TenantReference } from "./types.js" */
-import { ApiError, callApi, getTenantPath, hasErrorCode, isOutcomeUnknown } from "./api.js";
+import { ApiError, callApi, getTenantPath, isOutcomeUnknown } from "./api.js";
 import { sleep } from "./tasks.js";
 
 /**
@@ -23,7 +23,12 @@ import { sleep } from "./tasks.js";
 const changeKinds = ["restore", "revert", "restore-table"];
 const dryRunTimeout = 3600_000;
 const maxFailedPollCount = 30;
-/** A sign-out removes every key of sessionStorage with this prefix. */
+/** @type {Record<string, string>} the causes, by error code, for which no later poll of an operation can succeed */
+const finalPollFailures = {
+  not_found: "the node that ran the operation has restarted, or another token has started the operation",
+  unauthorized: "the session ended after the operation had started",
+};
+/** A sign-out or another user's sign-in removes every key of sessionStorage with this prefix. */
 export const recordKeyPrefix = "operations:";
 const missingReply = { state: "failed", error: { code: "outcome_unknown", message: "the page was left before the node replied" } };
 
@@ -110,8 +115,9 @@ export async function waitForOperation(tenant, operation, signal, onProgress) {
       failedPollCount = 0;
     } catch (error) {
       signal.throwIfAborted();
-      if (hasErrorCode(error, "not_found") || ++failedPollCount === maxFailedPollCount) {
-        throw new ApiError({ code: "outcome_unknown", message: "the node that ran the operation has restarted or does not answer" });
+      const cause = error instanceof ApiError && finalPollFailures[error.code];
+      if (cause || ++failedPollCount === maxFailedPollCount) {
+        throw new ApiError({ code: "outcome_unknown", message: cause || "the node that ran the operation does not answer" });
       }
       await sleep(1000);
     }

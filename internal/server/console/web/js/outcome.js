@@ -7,6 +7,7 @@ import { formatBytes, formatCount, formatDiscardedCommits, formatError, formatQu
 import { createReceipt, describeCommitExactly } from "./receipt.js";
 import { describeRange } from "./tenant_summary.js";
 import { createConflictList } from "./undo_dialogs.js";
+import { formatLiteral } from "./values.js";
 import { formatTime } from "./zone.js";
 
 const maxListedObjectCount = 10;
@@ -65,6 +66,15 @@ function createRestoreReceipt({ tenant, result, finished_at: finishedAt, isUndel
     createButton("Undo the change of content…", { id: "undo" }, () => undo.restoreTxid(undoTxid, `The tenant stays live. To delete it again, run ${command}.`)));
 }
 
+/** @param {RevertResult} result */
+function formatConflicts({ conflicts, conflict_count: count }) {
+  const lines = conflicts.map(({ table, key, reason, txid }) => {
+    const columns = Object.entries(key).map(([column, value]) => `${column} = ${formatLiteral(value)}`);
+    return `Skipped in ${table}: ${columns.join(", ")} (${reason}${txid ? `, txid ${txid}` : ""})`;
+  });
+  return count > conflicts.length ? [...lines, `Not listed: ${formatQuantity(count - conflicts.length, "more conflict")}`] : lines;
+}
+
 /**
  * The undo is a revert too, so that it also keeps later writes.
  * @type {(operation: Operation & {result: RevertResult}, undo: Undo) => HTMLElement}
@@ -74,16 +84,18 @@ function createRevertReceipt({ tenant, result, finished_at: finishedAt, subject 
   const receipt = createReceipt(txid ? "Reverted" : "Nothing was reverted", {
     Tenant: tenant, Reverted: subject, Rows: result.tables.map((table) => `${table.name}: ${formatRowCounts(table)}`).join("; ") || "None",
     "Skipped conflicts": formatCount(result.conflict_count), Finished: formatTime(finishedAt), ...(txid && { "To undo": `revert txid ${txid}` }),
-  }, txid ? createButton("Undo revert…", { id: "undo" }, () => undo.revertCommits({ first: txid, last: txid }, "")) : null);
+  }, txid ? createButton("Undo revert…", { id: "undo" }, () => undo.revertCommits({ first: txid, last: txid }, "")) : null, formatConflicts(result));
   receipt.append(createConflictList(result) || "");
   return receipt;
 }
 
 /** @type {(operation: Operation & {result: RestoreTableResult}, undo: Undo) => HTMLElement} */
-function createTableReceipt({ tenant, result, finished_at: finishedAt }, undo) {
-  const { table, undo_txid: undoTxid } = result, isReplacement = result.replaced_row_count !== undefined;
+function createTableReceipt({ tenant, result, finished_at: finishedAt, subject = result.table }, undo) {
+  const { table, undo_txid: undoTxid, replaced_row_count: replacedCount } = result, isReplacement = replacedCount !== undefined;
   return createReceipt("Table restored", {
-    Tenant: tenant, Table: table, Rows: formatCount(result.row_count), ...describeCommitExactly(result.receipt), Finished: formatTime(finishedAt),
+    Tenant: tenant, Table: table, "Source table": subject, Rows: formatCount(result.row_count),
+    Replaced: isReplacement ? `the live table and its ${formatQuantity(replacedCount, "row")}` : "nothing",
+    ...describeCommitExactly(result.receipt), Finished: formatTime(finishedAt),
     "To undo": isReplacement ? `restore this table at txid ${undoTxid}` : `drop this table, or restore txid ${undoTxid}`,
   }, createButton("Undo table restore…", { id: "undo" }, () => isReplacement
     ? undo.restoreTableAt(undoTxid, table) : undo.restoreTxid(undoTxid, "This sets the whole database back. DROP TABLE removes only the table.")));

@@ -2,12 +2,12 @@
 /** @import { Receipt, TenantStatus } from "./types.js" */
 import { ApiError, getServerTime, hasErrorCode, resolvePoint } from "./api.js";
 import { createButton, createErrorNotice, createFields } from "./components.js";
-import { createElement, setChildren } from "./dom.js";
+import { createElement, patchChildren, setChildren } from "./dom.js";
 import { createLostNotice, createTooEarlyNotice, createUncapturedNotice } from "./lost_point.js";
 import { describeCommit } from "./receipt.js";
 import { LatestTask, typingDelay } from "./tasks.js";
 import { parseTypedPoint } from "./typed_time.js";
-import { formatPreciseTime, formatTime, getZone } from "./zone.js";
+import { formatTime, getZone } from "./zone.js";
 
 /** @type {Record<string, string>} */
 const errorTitles = {
@@ -41,8 +41,11 @@ export function createPointPicker(tenant, pageSignal, onChange) {
   let shownTxid = 0;
   const previous = createButton("← Previous commit", { class: "small", id: "previous-commit" }, () => selectTxid(shownTxid - 1));
   const next = createButton("Next commit →", { class: "small", id: "next-commit" }, () => selectTxid(shownTxid + 1));
+  const latestNote = createElement("p", { id: "latest-note", class: "muted", "aria-live": "off" });
 
   function updateButtons() {
+    const note = shownTxid < status.commit_txid ? `This is not the latest commit, which is transaction ${status.commit_txid}.` : "";
+    patchChildren(latestNote, note);
     previous.disabled = shownTxid <= status.restorable[0]?.from_txid;
     next.disabled = shownTxid >= status.commit_txid;
   }
@@ -52,8 +55,8 @@ export function createPointPicker(tenant, pageSignal, onChange) {
     shownTxid = commit.txid;
     updateButtons();
     setChildren(preview,
-      createElement("h3", {}, timestamp ? `Last commit at or before ${formatPreciseTime(timestamp)}` : "Selected commit"),
-      createFields(describeCommit(commit)), createElement("div", "row", previous, next));
+      createElement("h3", {}, timestamp ? `Last commit at or before ${formatTime(timestamp)}` : "Selected commit"),
+      createFields(describeCommit(commit)), latestNote, createElement("div", "row", previous, next));
     onChange(commit, Date.parse(timestamp ?? commit.timestamp));
   }
 

@@ -2,13 +2,13 @@
 /** @import { Child, Receipt } from "./types.js" */
 import { createButton, createCard, createFields } from "./components.js";
 import { createElement } from "./dom.js";
-import { formatPreciseTime } from "./zone.js";
+import { formatTime } from "./zone.js";
 
 /** @param {Receipt} commit */
 export function describeCommit(commit) {
   return {
     Transaction: String(commit.txid),
-    Committed: formatPreciseTime(commit.timestamp),
+    Committed: formatTime(commit.timestamp),
     Checksum: createElement("code", {}, commit.checksum),
   };
 }
@@ -19,17 +19,20 @@ export function describeCommitExactly(commit) {
   return { ...fields, Committed: `${fields.Committed} (${commit.timestamp})` };
 }
 
-/** @type {(title: string, fields: Record<string, string | HTMLElement> | [string, string][], control?: Child) => HTMLElement} */
-export function createReceipt(title, fields, control) {
+/**
+ * appendedLines is the copied form of the elements that the caller appends to the receipt.
+ * @type {(title: string, fields: Record<string, string | HTMLElement> | [string, string][], control?: Child, appendedLines?: string[]) => HTMLElement}
+ */
+export function createReceipt(title, fields, control, appendedLines = []) {
   const list = createFields(fields);
   const lines = (Array.isArray(fields) ? fields : Object.entries(fields)).map(([label, value]) => `${label}: ${typeof value === "string" ? value : value.textContent}`);
   const copyButton = createButton("Copy receipt", { id: "copy", "aria-live": "polite" }, async () => {
     try {
-      await navigator.clipboard.writeText([title, ...lines].join("\n"));
+      await navigator.clipboard.writeText([title, ...lines, ...appendedLines].join("\n"));
       copyButton.textContent = "Copied";
     } catch {
       // Browsers deny clipboard access to plaintext origins other than loopback.
-      getSelection()?.selectAllChildren(list);
+      getSelection()?.setBaseAndExtent(list, 0, card, card.childNodes.length);
       copyButton.textContent = "Press Ctrl+C to copy";
     }
   });

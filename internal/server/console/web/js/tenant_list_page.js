@@ -1,6 +1,6 @@
 // The list of live tenants, with filters, pages and a selection.
 /** @import { ListedTenant, TenantList, TenantReference } from "./types.js" */
-import { callApi } from "./api.js";
+import { callApi, getServerTime } from "./api.js";
 import { createBulkActions } from "./bulk_actions.js";
 import {
   createBadge, createButton, createCard, createCheckbox, createInput, createLabelled, createNotice, createPager, createSelect, createTable,
@@ -11,6 +11,7 @@ import { formatBytes, formatCount, formatDuration } from "./format.js";
 import { recordKeyPrefix } from "./operation.js";
 import { Panel } from "./panel.js";
 import { typingDelay } from "./tasks.js";
+import { formatTime } from "./zone.js";
 
 const pageSize = 100;
 // The tab's storage must hold the record of each selected tenant's restore.
@@ -58,10 +59,10 @@ function createSelection() {
   return {
     controls,
     outcome: actions.outcome,
-    /** @param {ListedTenant[]} tenants */
-    createTenantTable(tenants) {
+    /** @type {(tenants: ListedTenant[], emptyText: string) => HTMLElement} */
+    createTenantTable(tenants, emptyText) {
       checkboxes.clear();
-      const table = createTable(tenants, "No live tenant matches.", [
+      const table = createTable(tenants, emptyText, [
         { title: createSelector("Select this page", tenants), render: (tenant) => createSelector(`Select ${tenant.name}`, [tenant]) },
         { title: "Tenant", render: (tenant) => createTenantLink(tenant.name, tenant.id) },
         { title: "Node", render: (tenant) => tenant.owner },
@@ -75,8 +76,11 @@ function createSelection() {
   };
 }
 
-/** @param {AbortSignal} signal aborts when the page is left */
-export function createTenantListPage(signal) {
+/**
+ * @param {URLSearchParams} route has the initial filters
+ * @param {AbortSignal} signal aborts when the page is left
+ */
+export function createTenantListPage(route, signal) {
   const filters = {
     search: createInput("list-search", { maxlength: "128" }),
     node: createInput("list-node", { placeholder: "Any", list: "node-ids" }),
@@ -95,12 +99,23 @@ export function createTenantListPage(signal) {
       const { tenants, next_cursor: nextCursor, missing_nodes: missingNodes } = await callApi("v1/tenants", { query, signal: taskSignal });
       return [
         missingNodes && createNotice("warning", "This list is incomplete", `It may lack tenants of ${missingNodes.join(", ")}.`),
-        selection.createTenantTable(tenants), createPager("list", ["Previous", "Next"], cursors, nextCursor, showPage),
+        // The list does not refresh by itself, because its rows would move while they are being selected.
+        createElement("div", "row", createElement("span", "muted", `Listed at ${formatTime(getServerTime())}`),
+          createButton("Refresh", { id: "list-refresh", class: "small" }, () => showPage(cursors))),
+        selection.createTenantTable(tenants, missingNodes ? "No tenant of the nodes that answered matches." : "No live tenant matches."),
+        createPager("list", ["Previous", "Next"], cursors, nextCursor, showPage),
       ];
     }, delay);
   }
 
-  for (const field of Object.values(filters)) field.addEventListener("input", () => showPage([], typingDelay));
+  // The URL has the filters, so that Back and a reload keep them.
+  for (const [name, field] of Object.entries(filters)) {
+    field.value = route.get(name) ?? field.value;
+    field.addEventListener("input", () => {
+      history.replaceState(null, "", `#tenants&${new URLSearchParams(readFieldValues(filters))}`);
+      showPage([], typingDelay);
+    });
+  }
   // The field works without suggestions, so their failure is not shown.
   filters.node.addEventListener("focus", () => callApi("v1/nodes", { query: { limit: "1000" }, signal }).then(
     (/** @type {{nodes: {id: string}[]}} */ { nodes }) => setChildren(nodeIds, ...nodes.map((node) => createElement("option", { value: node.id }))),

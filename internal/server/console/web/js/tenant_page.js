@@ -58,7 +58,11 @@ function createResourceList(tenant, name, pageSignal, render) {
  *   element: HTMLElement, start(): void, update(status: TenantStatus): void}}
  */
 function createTenantView(tenant, pageSignal, summary, onChanged) {
-  const actions = createActions(tenant, pageSignal, onChanged);
+  let latestStatus = tenant;
+  const actions = createActions(tenant, pageSignal, (changedTxid) => {
+    if (changedTxid) commitList.refreshThrough(changedTxid);
+    onChanged();
+  });
   const inspector = createInspector(tenant, pageSignal, actions.undo);
   const commitList = createCommitList(tenant, pageSignal, inspectCommit);
   const timeline = new Timeline(pageSignal, { onSelect: (time) => picker.selectTime(time), onInspect: inspectCommit, onPeriodChange: commitList.setPeriod });
@@ -74,7 +78,7 @@ function createTenantView(tenant, pageSignal, summary, onChanged) {
   });
   const markList = createResourceList(tenant, "marks", pageSignal, (/** @type {Mark[]} */ marks) => {
     timeline.setMarks(marks);
-    return createMarkTable(tenant, marks, selectMark, actions.deleteMark);
+    return createMarkTable(latestStatus, marks, selectMark, actions.deleteMark);
   });
   const element = createElement("div", "stack",
     summary, timeline.element, pointCard, actions.outcome, commitList.element, inspector.element,
@@ -106,6 +110,7 @@ function createTenantView(tenant, pageSignal, summary, onChanged) {
         if (element.contains(summary)) setChildren(element, createReplacementNotice(tenant, status), actions.outcome);
         return;
       }
+      latestStatus = status;
       // Hides the controls of the class "writes", whose calls such a tenant refuses.
       element.classList.toggle("read-only", Boolean(status.deleted_at || status.source) || status.address !== status.name);
       patchChildren(summary, ...createTenantSummary(status));

@@ -6,7 +6,7 @@ import { createBadge, createNotice, createStatistic, createTable, createTenantLi
 import { createElement } from "./dom.js";
 import { formatBytes, formatDuration, formatQuantity } from "./format.js";
 import { getLagTone } from "./lag.js";
-import { formatPreciseTime, formatTime } from "./zone.js";
+import { formatTime } from "./zone.js";
 
 /** @type {Record<string, string>} */
 const reasonLabels = {
@@ -39,7 +39,7 @@ export function describeRange(range) {
 function createAgeStatistic(label, time, absentText) {
   if (!time) return createStatistic(label, "None", absentText);
   const ageSeconds = Math.max(1, Math.round((getServerTime() - Date.parse(time)) / 1000));
-  return createStatistic(label, `${formatDuration(ageSeconds)} ago`, formatPreciseTime(time));
+  return createStatistic(label, `${formatDuration(ageSeconds)} ago`, formatTime(time));
 }
 
 /** @param {TenantStatus} status */

@@ -29,9 +29,10 @@ function findOffset(zone, wallClock) {
   const candidates = new Set([formatOffset(zone, wallClock - day), formatOffset(zone, wallClock + day)]);
   const offsets = [...candidates].filter((offset) => formatOffset(zone, wallClock - parseOffset(offset)) === offset);
   if (offsets.length === 1) return offsets[0];
-  throw new ApiError({
-    code: "invalid_request", message: `this time is ambiguous: it occurs ${offsets.length} times in ${zone} because of daylight saving time; give a UTC offset`,
-  });
+  const message = offsets.length === 0
+    ? `this time does not exist in ${zone}, whose clocks skip it when they go forward`
+    : `this time is ambiguous: it occurs ${offsets.length} times in ${zone} because of daylight saving time; give a UTC offset`;
+  throw new ApiError({ code: "invalid_request", message });
 }
 
 /**

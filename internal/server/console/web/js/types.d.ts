@@ -21,6 +21,10 @@ export interface TenantStatus extends TenantEntry, TenantReference {
   protected: boolean;
   snapshot_pending_since?: string;
   size_bytes: number;
+  settings?: { retention?: string };
+  forked_from?: { tenant: string; txid: number };
+  /** The time at which a fork is deleted. */
+  expires_at?: string;
   source?: Source;
   uncaptured?: TxidRange[];
 }
@@ -86,7 +90,8 @@ export interface Commit {
 }
 export interface CommitPage { commits: Commit[]; next_cursor?: string }
 
-export interface TaggedValue { type: "null" | "integer" | "float" | "text" | "blob"; value?: string | number | TaggedValue; base64?: string }
+/** The console adds totalByteCount to a value of which it has read only a prefix. */
+export interface TaggedValue { type: "null" | "integer" | "float" | "text" | "blob"; value?: string | number | TaggedValue; base64?: string; totalByteCount?: number }
 /** Hrana tags every value, and a diff only those that JSON lacks. */
 export type SqlValue = null | number | string | TaggedValue;
 export type Row = Record<string, SqlValue>;
@@ -102,6 +107,7 @@ export interface RevertResult extends RowCounts {
   conflict_count: number;
   conflicts: { table: string; key: Row; reason: string; txid?: number }[];
   txid?: number;
+  commit_txid: number;
 }
 export interface RestoreTableResult {
   table: string;
@@ -114,6 +120,7 @@ export interface RestoreTableResult {
   orphan_count?: number;
   receipt: Receipt;
   undo_txid: number;
+  commit_txid: number;
 }
 
 export type Operation = {
@@ -123,7 +130,7 @@ export type Operation = {
   isUndeletion?: boolean;
   /** Added by the console to a restore that undoes those of many tenants. */
   isUndo?: boolean;
-  /** Added by the console to a revert: the transactions that it reverts. */
+  /** Added by the console to a revert (what it reverts) and to a table restore (its source table). */
   subject?: string;
   state: "running" | "succeeded" | "failed";
   completed_bytes: number;

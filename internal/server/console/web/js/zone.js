@@ -56,18 +56,12 @@ export function splitTime(time) {
   };
 }
 
-/** @param {string | number} time */
-export function formatTime(time) {
-  const { date, clock, offset } = splitTime(time);
-  return `${date} ${clock} ${offset}`;
-}
-
 /**
- * Keeps every digit of time, so that the text of a commit's time selects that commit.
- * @param {string} time in RFC 3339
+ * Keeps every digit of a time from the node, so that the text of a commit's time selects that commit.
+ * @param {string | number} time in RFC 3339, or in Unix milliseconds, which are shown to the second
  */
-export function formatPreciseTime(time) {
+export function formatTime(time) {
   const { date, clock, milliseconds, offset } = splitTime(time);
-  const laterDigits = /\.\d{3}(\d+)/.exec(time)?.[1] ?? "";
-  return `${date} ${clock}.${milliseconds}${laterDigits} ${offset}`;
+  const fraction = typeof time === "string" ? `.${milliseconds}${/\.\d{3}(\d+)/.exec(time)?.[1] ?? ""}` : "";
+  return `${date} ${clock}${fraction} ${offset}`;
 }
