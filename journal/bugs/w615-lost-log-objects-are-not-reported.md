@@ -14,6 +14,6 @@
 | Each upload adds itself | Hundreds of nodes would contend for one register. |
 | The merging node and each query add what they list | Chosen |
 
-**Cost.** Two reads for each listing of a query, a listing and usually one swap before a report's first page, and two swaps for each merge. An object that is lost before any node has listed it goes unnoticed, as does one that is lost with the inventory. After a rollback of the inventory, merged objects count as lost until the next daily expiry.
+**Cost.** Two reads for each listing of a query, a listing and usually one swap before a report's first page, one swap for each merge, and at most one an hour for the unmerged objects of a log. A swap after each upload raised the cost of a small cluster by 6%. An object that is lost before it is recorded goes unnoticed, as does one that is lost with the inventory. After a rollback of the inventory, merged objects count as lost until the next daily expiry.
 
 **Tests.** `TestLostObjectIsReportedUntilItIsRepairedOrExpires`, `TestMergedObjectsAreNoDamage`.

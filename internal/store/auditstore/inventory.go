@@ -62,6 +62,8 @@ func (store Store) parseKeys(keys []string) (objects []object) {
 // inventoryChange describes what a node has seen of a log, and what it is about to delete.
 type inventoryChange struct {
 	listed []object
+	// dueTime, if not zero, postpones the change until it adds an object whose last record precedes it.
+	dueTime chain.Time
 	// mergedKey, if not empty, is the new object that replaces removedKeys.
 	mergedKey   string
 	removedKeys []string
@@ -113,10 +115,11 @@ func (c inventoryChange) applyTo(ctx context.Context, store Store, stored invent
 	if c.mergedKey != "" {
 		isKept[c.mergedKey] = true
 	}
-	for _, listed := range c.listed {
-		if isKept[listed.key] || listed.lastTime <= stored.RemovedThrough[listed.level] {
-			continue
-		}
+	added := slices.DeleteFunc(slices.Clone(c.listed), func(o object) bool { return isKept[o.key] || o.lastTime <= stored.RemovedThrough[o.level] })
+	if c.dueTime != 0 && !slices.ContainsFunc(added, func(o object) bool { return o.lastTime < c.dueTime }) {
+		return stored, nil
+	}
+	for _, listed := range added {
 		replacedKeys, err := findReplacedKeys(ctx, store, listed, known)
 		if err != nil {
 			return stored, err

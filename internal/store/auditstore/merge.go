@@ -21,6 +21,8 @@ const (
 	// maxMergedSpan bounds how long a record outlasts its retention, since an object expires with its last record.
 	maxMergedSpan    = 30 * 24 * time.Hour
 	mergeConcurrency = 32
+	// maxUnrecordedAge lets one write of the inventory cover many uploads.
+	maxUnrecordedAge = time.Hour
 )
 
 // Merge rewrites the objects of each level that has many as few of the next. It is safe beside another Merge:
@@ -28,8 +30,8 @@ const (
 func Merge(ctx context.Context, store Store, retention time.Duration) error {
 	for level := range levelCount - 1 {
 		objects, err := listObjects(ctx, store, store.Kind.FormatKey(level), "")
-		if err == nil && len(objects) > 0 {
-			err = updateInventory(ctx, store, inventoryChange{listed: objects})
+		if dueTime := chain.TimeOf(time.Now().Add(-maxUnrecordedAge)); err == nil && len(objects) > 0 && objects[0].lastTime < dueTime {
+			err = updateInventory(ctx, store, inventoryChange{listed: objects, dueTime: dueTime})
 		}
 		if err != nil || len(objects) < mergeThreshold {
 			return err
