@@ -117,6 +117,9 @@
 //	                          with its `txid`, the `parent_txid` that it kept and its `target`. A `pending` one
 //	                          was committed if its txid has the target's checksum.
 //
+//	`pending_rewrites`        Format 6: the rows that transactions wrote after `txid` without changing a page, as
+//	                          the `changes` of a summary (package commitlog) in base64. A later commit voids it.
+//
 //	`lineage`                 Format 5: the txids above `after`, up to `through`, whose summaries compaction has
 //	                          read. Each is a commit, except the `links`: a restore's or `gap`'s `txid` and
 //	                          `parent_txid`. From format 6, a fork's link to its origin has `has_source_txid`, and
