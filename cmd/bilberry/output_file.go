@@ -50,8 +50,8 @@ func checkDatabaseOutputPath(path string, force bool) error {
 			"cannot tell whether another process has %s open (%w); run as its owner, remove it or choose another path", path, err)
 	case isOpen:
 		return failure.Errorf(failure.Conflict,
-			"another process has %s open, and its next write would damage the output; stop it or choose another path",
-			path)
+			"another process has %s open, and its next write would damage the output; stop it or choose another path. "+
+				"If that is only `bilberry agent`, write another path and rename it to this one", path)
 	}
 	return nil
 }

@@ -72,13 +72,17 @@ func newTenantDeleteCommand() *cobra.Command {
 		if !*force {
 			return commandOutput{}, newUsageError("deleting %s disconnects its applications; pass --force to delete it", arguments[0])
 		}
+		undoText := "Until retention ends, undo with:\n  bilberry tenant restore %s --force"
+		// The deletion reports its own error.
+		if status, err := cluster.GetStatus(ctx, arguments[0]); err == nil && status.Source != nil {
+			undoText = "%s followed a file, so it cannot be undeleted. Until retention ends, it can be forked and downloaded."
+		}
 		result, err := cluster.DeleteTenant(ctx, arguments[0])
 		return newOutput(result, `Deleted %s (id %s).
-Until retention ends, undo with:
-  bilberry tenant restore %[1]s --force
+%s
 Once the name is reused, only the id finds this tenant's backup:
   bilberry restore id:%[2]s --output %[1]s.db
-`, result.Name, result.ID), err
+`, result.Name, result.ID, fmt.Sprintf(undoText, result.Name)), err
 	})
 }
 

@@ -64,9 +64,13 @@ func listSourceRows(status adminapi.SourceStatus) (rows [][]string) {
 			rows = append(rows, []string{"Cutover", "at the step " + source.Cutover})
 		}
 	}
-	for _, period := range status.Uncaptured {
-		rows = append(rows, []string{"Uncaptured", fmt.Sprintf("%s to %s, between txids %d and %d",
-			formatTime(period.FromTime), formatTime(period.ToTime), period.FromTxid, period.ToTxid)})
+	addPeriods := func(title, suffix string, periods []adminapi.Range) {
+		for _, period := range periods {
+			rows = append(rows, []string{title, fmt.Sprintf("%s to %s, between txids %d and %d%s",
+				formatTime(period.FromTime), formatTime(period.ToTime), period.FromTxid, period.ToTxid, suffix)})
+		}
 	}
+	addPeriods("Uncaptured", "", status.Uncaptured)
+	addPeriods("Uncertain times", "; the agent was stopped or delayed, or its clock was wrong", status.Uncertain)
 	return rows
 }

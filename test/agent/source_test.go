@@ -273,11 +273,13 @@ func TestSecondAgentIsFenced(t *testing.T) {
 		d.waitForBackup()
 		other := *f
 		other.spoolDirectory = t.TempDir()
-		other.startAgent()
-		firstAgent.waitForLog("another agent has registered")
+		other.startAgent().waitForLog("another agent feeds")
 		for range 3 {
 			d.commit(increment)
 		}
+		d.requireEveryCommit()
+		firstAgent.stop()
+		d.commit(increment)
 		d.checkHistory()
 	})
 }

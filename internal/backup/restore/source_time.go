@@ -92,7 +92,7 @@ func newPeriodError(period manifest.SourcePeriod, limit chain.Time) error {
 		period.FromTime, period.ToTime, limit, period.FromTxid, period.ToTxid)
 	if period.IsCaptured {
 		refusal = failure.Errorf(failure.TimestampUncertain,
-			"the agent was delayed or its clock was wrong from %s to %s, so the last commit at or before %s is one of txids %d to %d; select one by txid",
+			"the agent was stopped or delayed, or its clock was wrong, from %s to %s, so the last commit at or before %s is one of txids %d to %d; select one by txid",
 			period.FromTime, period.ToTime, limit, period.FromTxid, period.ToTxid)
 	}
 	refusal.FromTxid, refusal.ToTxid = &period.FromTxid, &period.ToTxid

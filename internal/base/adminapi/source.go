@@ -24,6 +24,8 @@ type SourceStatus struct {
 	// Uncaptured lists the periods whose commits the agent missed. FromTxid precedes each, and ToTxid follows it.
 	// It is absent for a tenant that never had a source.
 	Uncaptured List[Range] `json:"uncaptured,omitzero"`
+	// Uncertain lists the periods whose commits all have a txid, but no exact time.
+	Uncertain List[Range] `json:"uncertain,omitzero"`
 }
 
 // Source describes a followed file.

@@ -28,19 +28,20 @@ const (
 	MaxTimeInterval = time.Second
 )
 
-// Registration starts a Session, and ends every earlier one of the tenant.
+// Registration starts a Session, and ends every earlier one of the tenant. It first waits until that has been silent for
+// SilenceTimeout. If it is not, the call fails with conflict, or with source_fenced if both have the same Agent.
 type Registration struct {
 	// Agent has 1 to 64 letters and digits. It is random, and the same for all files in one agent's heartbeats.
 	Agent string `json:"agent"`
-	// Host and Path identify the file. Only the admin token may change the Host of a tenant.
+	// Host and Path identify the file. Another Host needs the admin token, or the Tenant and Agent of the last session.
 	Host     string `json:"host"`
 	Path     string `json:"path"`
 	PageSize int    `json:"page_size"`
 	// Tenant, if not zero, is the tenant that the file has fed. If the name has no such live tenant,
 	// the call then fails with tenant_not_found or source_fenced instead of starting a copy.
 	Tenant chain.TenantID `json:"tenant,omitzero"`
-	// Epoch, if not zero, continues that session of Tenant and Agent without a write to the store.
-	// The call fails with source_fenced if the session has ended.
+	// Epoch, if not zero, continues that session of Tenant, Agent, Host and Path without a write to the store.
+	// With a Tenant, the call fails with source_fenced once another Agent has registered.
 	Epoch uint64 `json:"epoch,omitzero"`
 }
 
@@ -68,6 +69,8 @@ type State struct {
 	// Time was read between the request and the reply. It is the argument of Clock.ObserveReply.
 	Time    chain.Time `json:"time"`
 	Cutover Cutover    `json:"cutover,omitzero"`
+	// Feed changes whenever a node loads the tenant, which loses its staged pages.
+	Feed string `json:"feed,omitzero"`
 }
 
 // Base is the state of the tenant on which a call is conditional. It is zero during the initial copy.

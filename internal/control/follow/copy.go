@@ -203,8 +203,11 @@ func (c *Copy) writePages(ctx context.Context, file vfs.File, pageSize int, patc
 		run = run[:0]
 		return err
 	}
-	err := c.service.decodePages(ctx, patches, pageSize, nil, func(page uint32, image []byte) (err error) {
-		if pageOffset := int64(page-1) * int64(pageSize); pageOffset != offset+int64(len(run)) || len(run) >= readBufferBytes {
+	err := decodePages(ctx, patches, pageSize, nil, func(pagePatch chain.PagePatch, image []byte) (err error) {
+		if err = c.service.checkPageNumber(pagePatch.Page, pageSize); err != nil {
+			return err
+		}
+		if pageOffset := int64(pagePatch.Page-1) * int64(pageSize); pageOffset != offset+int64(len(run)) || len(run) >= readBufferBytes {
 			err, offset = flushRun(), pageOffset
 		}
 		run = append(run, image...)
@@ -295,12 +298,15 @@ func (c *Copy) CommitBatch(ctx context.Context, batch sourceapi.Batch) (sourceap
 
 // finishFile makes file the database that last describes, or fails.
 func (c *Copy) finishFile(ctx context.Context, file vfs.File, pageSize int, last sourceapi.Transaction) error {
-	err := c.service.checkPageNumber(last.PageCount, pageSize)
-	if err == nil {
-		err = c.writePages(ctx, file, pageSize, last.Pages)
+	if err := c.writePages(ctx, file, pageSize, last.Pages); err != nil {
+		return err
 	}
-	if err == nil {
-		err = file.Truncate(int64(last.PageCount) * int64(pageSize))
+	// Only a write reserves disk space, so the file must not grow.
+	sizeBytes, err := file.Size()
+	if expectedBytes := int64(last.PageCount) * int64(pageSize); err == nil && sizeBytes < expectedBytes {
+		err = failure.Errorf(failure.SourceDiverged, "the copy for tenant %q has %d bytes, expected %d", c.name, sizeBytes, expectedBytes)
+	} else if err == nil {
+		err = file.Truncate(expectedBytes)
 	}
 	var sum chain.Checksum
 	for request := (sourceapi.HashRequest{FirstPage: 1, PageCount: last.PageCount}); err == nil && request.FirstPage <= last.PageCount; {

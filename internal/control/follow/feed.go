@@ -4,26 +4,21 @@ package follow
 
 import (
 	"context"
-	"regexp"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/base/sourceapi"
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 )
-
-const (
-	maxHostLength = 255
-	maxPathLength = 4096
-)
-
-var agentPattern = regexp.MustCompile(`^[A-Za-z0-9]{1,64}$`)
 
 // Tenant is what a Feed needs of a tenant that this node owns.
 type Tenant interface {
@@ -45,6 +40,8 @@ type Tenant interface {
 	Confirm(ctx context.Context, txid chain.Txid, isCommitted bool) error
 	// CreateScratchFile returns an unlinked file that reserves its disk space.
 	CreateScratchFile() (vfs.File, error)
+	// NewAllowance returns an empty charge to the tenant's share of memory.
+	NewAllowance() resource.Allowance
 	// CheckImport runs the checks of an import on pages.
 	CheckImport(ctx context.Context, pages chain.PageSource) (adminapi.ImportReport, error)
 }
@@ -53,10 +50,15 @@ type Tenant interface {
 type Feed struct {
 	service *Service
 	tenant  Tenant
+	// id is sourceapi.State.Feed, and loadTime the time at which it began.
+	id       string
+	loadTime chain.Time
 
 	// writerLock orders the calls that change the tenant, its session or stage.
 	writerLock contextutil.Mutex
 	stage      *stage
+	// mismatches has a token for each further wrong result that a relative patch may have.
+	mismatches *rate.Limiter
 	// cutoverLock orders the calls of CutOver, except aborts.
 	cutoverLock contextutil.Mutex
 
@@ -70,75 +72,6 @@ type Feed struct {
 	attempt          attempt
 	// changed follows each step of a cutover.
 	changed contextutil.Broadcast
-}
-
-// ValidateRegistration refuses the fields that no agent sends.
-func ValidateRegistration(registration sourceapi.Registration) error {
-	switch {
-	case !agentPattern.MatchString(registration.Agent):
-		return failure.Errorf(failure.InvalidRequest, "agent is %.100q, expected 1 to 64 letters and digits", registration.Agent)
-	case registration.Host == "" || len(registration.Host) > maxHostLength:
-		return failure.Errorf(failure.InvalidRequest, "host has %d bytes, expected 1 to %d", len(registration.Host), maxHostLength)
-	case registration.Path == "" || len(registration.Path) > maxPathLength:
-		return failure.Errorf(failure.InvalidRequest, "path has %d bytes, expected 1 to %d", len(registration.Path), maxPathLength)
-	case !chain.IsValidPageSize(registration.PageSize):
-		return failure.Errorf(failure.InvalidRequest, "page_size is %d, expected a power of two from 512 to 65536", registration.PageSize)
-	case registration.Epoch != 0 && registration.Tenant == chain.TenantID{}:
-		return failure.Errorf(failure.InvalidRequest, "epoch is %d, but tenant is absent", registration.Epoch)
-	}
-	return nil
-}
-
-// Register starts or continues a session. mayChangeHost allows the file to be on another host than the last one.
-func (f *Feed) Register(ctx context.Context, registration sourceapi.Registration, mayChangeHost bool) (sourceapi.State, error) {
-	if err := f.lockWriter(ctx); err != nil {
-		return sourceapi.State{}, err
-	}
-	defer f.writerLock.Unlock()
-	m := f.tenant.GetManifest()
-	if registration.Tenant != (chain.TenantID{}) && registration.Tenant != m.Tenant {
-		return sourceapi.State{}, newOtherTenantError(m, registration.Tenant)
-	}
-	var err error
-	switch {
-	case m.Source.IsCutOver:
-	case registration.PageSize != m.PageSize:
-		err = failure.Errorf(failure.Conflict, "the file has page size %d, and tenant %q has %d; delete the tenant to follow the file again",
-			registration.PageSize, m.Name, m.PageSize)
-	case registration.Epoch == 0:
-		err = f.replaceAgent(ctx, registration, mayChangeHost)
-	case registration.Epoch != m.Source.Epoch || registration.Agent != m.Source.Agent:
-		err = newFencedError(m)
-	}
-	if err != nil {
-		return sourceapi.State{}, err
-	}
-	f.recordContact()
-	return f.confirmState(ctx, f.tenant.GetManifest().Source.Epoch, false)
-}
-
-func (f *Feed) replaceAgent(ctx context.Context, registration sourceapi.Registration, mayChangeHost bool) error {
-	// The manifest is about to name another record.
-	if err := f.readRecord(ctx); err != nil {
-		return err
-	}
-	epoch := f.tenant.GetManifest().Source.Epoch + 1
-	return f.tenant.UpdateManifest(ctx, func(next *manifest.Manifest) error {
-		source := next.Source
-		switch {
-		case source.IsCutOver:
-			return nil
-		case source.Host != registration.Host && !mayChangeHost:
-			return failure.Errorf(failure.Conflict, "tenant %q follows %s:%s; only the admin token may register a file on host %q instead",
-				next.Name, source.Host, source.Path, registration.Host)
-		case source.Cutover.ID != "" && (source.Host != registration.Host || source.Path != registration.Path):
-			return failure.Errorf(failure.Conflict, "tenant %q is being cut over from %s:%s; finish or abort that first", next.Name, source.Host, source.Path)
-		}
-		source.Agent, source.Host, source.Path = registration.Agent, registration.Host, registration.Path
-		source.Epoch, source.RegisteredAt = max(epoch, source.Epoch+1), f.service.options.Clock.Now()
-		next.AddWatermark(f.getAcceptedWatermark())
-		return nil
-	})
 }
 
 func (f *Feed) lockWriter(ctx context.Context) error {
@@ -205,6 +138,7 @@ func (f *Feed) confirmState(ctx context.Context, epoch uint64, isCommitted bool)
 	return sourceapi.State{
 		Session:  sourceapi.Session{Name: m.Name, Tenant: m.Tenant, Epoch: epoch},
 		Position: head, BackupTxid: min(head.Txid, f.tenant.GetBackupTxid()), Time: f.service.options.Clock.Now(), Cutover: f.getCutover(),
+		Feed: f.id,
 	}, nil
 }
 
@@ -213,6 +147,12 @@ func (f *Feed) recordContact() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.lastContact = now
+}
+
+func (f *Feed) getLastCallTime() chain.Time {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.lastContact
 }
 
 // findLastContact also counts what earlier owners have recorded.

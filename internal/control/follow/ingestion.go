@@ -87,8 +87,8 @@ func changesNothing(transaction sourceapi.Transaction, head chain.Position) bool
 func (f *Feed) measureSize(transactions []sourceapi.Transaction) (sizeBytes int64) {
 	for _, transaction := range transactions {
 		pageCount := len(transaction.Pages)
-		if transaction.IsStaged && f.stage != nil {
-			pageCount += int(f.stage.pageCount)
+		if transaction.IsStaged {
+			pageCount += f.stage.countPages()
 		}
 		sizeBytes = max(sizeBytes, int64(pageCount)*int64(f.tenant.GetManifest().PageSize))
 	}
@@ -100,24 +100,34 @@ func (f *Feed) commitTransactions(
 ) error {
 	buffer := make([]byte, 2*m.PageSize)
 	for index, captured := range transactions {
-		if err := f.service.checkPageNumber(captured.PageCount, m.PageSize); err != nil {
+		var staged *stage
+		if captured.IsStaged {
+			staged = f.selectStage(sourceapi.GetBase(pages.Position()))
+		}
+		// An agent sends every new page, so the memory and disk space of a commit are proportional to what it has sent.
+		if growth, sentCount := int64(captured.PageCount)-int64(pages.Position().PageCount), len(captured.Pages)+staged.countPages(); growth > int64(sentCount) {
+			return failure.Errorf(failure.SourceDiverged, "txid %d of tenant %q adds %d pages, but has only %d", pages.Position().Txid+1, m.Name, growth, sentCount)
+		}
+		if err := f.limitMismatches(hasRelativePatch(captured.Pages) || staged != nil && staged.hasRelativePages, func() error {
+			transaction, err := pages.BeginWrite(ctx)
+			if err != nil {
+				return err
+			}
+			defer transaction.Rollback()
+			writer := pageWriter{transaction: transaction, pageCount: captured.PageCount, previous: buffer[:m.PageSize], image: buffer[m.PageSize:]}
+			if err = writer.writePatches(ctx, captured.Pages); err == nil && staged != nil {
+				err = staged.copyPages(ctx, &writer, captured.Pages)
+			}
+			if err == nil {
+				err = writer.commit(ctx, captured.Checksum, times[index])
+			}
+			if errors.Is(err, pagestore.ErrUnexpectedChecksum) {
+				// The actual checksum would reveal the bytes that a patch has copied.
+				return failure.Errorf(failure.SourceDiverged, "txid %d of tenant %q does not have the checksum %s",
+					transaction.Base().Txid+1, m.Name, captured.Checksum)
+			}
 			return err
-		}
-		transaction, err := pages.BeginWrite(ctx)
-		if err != nil {
-			return err
-		}
-		writer := pageWriter{transaction: transaction, pageCount: captured.PageCount, previous: buffer[:m.PageSize], image: buffer[m.PageSize:]}
-		if err = writer.writePatches(ctx, captured.Pages); err == nil && captured.IsStaged {
-			err = f.selectStage(sourceapi.GetBase(transaction.Base())).copyPages(ctx, &writer, captured.Pages)
-		}
-		if err == nil {
-			err = writer.commit(ctx, captured.Checksum, times[index])
-		}
-		transaction.Rollback()
-		if errors.Is(err, pagestore.ErrUnexpectedChecksum) {
-			return failure.Errorf(failure.SourceDiverged, "txid %d of tenant %q: %w", transaction.Base().Txid+1, m.Name, err)
-		} else if err != nil {
+		}); err != nil {
 			return err
 		}
 	}

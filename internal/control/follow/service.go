@@ -2,6 +2,7 @@ package follow
 
 import (
 	"context"
+	"crypto/rand"
 	"log/slog"
 	"maps"
 	"slices"
@@ -76,7 +77,7 @@ func Start(options Options) *Service {
 
 // NewFeed returns the Feed of tenant, whose manifest has a Source.
 func (s *Service) NewFeed(tenant Tenant) *Feed {
-	feed := &Feed{service: s, tenant: tenant}
+	feed := &Feed{service: s, tenant: tenant, id: rand.Text(), loadTime: s.options.Clock.Now(), mismatches: newMismatchLimiter()}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.feeds[feed] = struct{}{}
@@ -144,7 +145,7 @@ func (s *Service) readRecord(ctx context.Context, agent string) (watermark.Recor
 	}
 }
 
-// checkPageNumber bounds the disk space and memory that one number in a request can take.
+// checkPageNumber bounds an initial copy like an import.
 func (s *Service) checkPageNumber(page uint32, pageSize int) error {
 	if limit := s.options.Config.MaxImportBytes; int64(page)*int64(pageSize) > limit {
 		return failure.Errorf(failure.TooLarge, "a database with page %d of %d bytes exceeds max_import_bytes of %d", page, pageSize, limit)

@@ -1,9 +1,13 @@
 package follow
 
 import (
+	"cmp"
 	"context"
+	"maps"
+	"slices"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/base/sourceapi"
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/format/patch"
@@ -12,45 +16,69 @@ import (
 // readBufferBytes is the size of one read of consecutive pages.
 const readBufferBytes = 1 << 20
 
-// stage holds the pages of a resync or a large transaction until their commit. A nil stage has none.
+const (
+	// chunkPageCount is the number of consecutive pages whose slots are allocated together.
+	chunkPageCount = 256
+	// chunkBytes is the memory of one element of stage.chunks.
+	chunkBytes = 8*chunkPageCount + 64
+)
+
+// stage holds the pages of a resync or a large transaction until their commit.
 // The commit's checksum covers them, so the file needs neither an fsync nor hashes.
 type stage struct {
 	file vfs.File
 	base sourceapi.Base
-	// slots has, for each page number, 0 or the 1-based index of its image in file.
-	slots     []uint32
-	pageCount uint32
+	// chunks has the slot of each staged page. It is sparse, because the agent chooses the page numbers.
+	chunks              map[uint32]*[chunkPageCount]slot
+	memory              resource.Allowance
+	pageCount, lastPage uint32
+	hasRelativePages    bool
 }
 
-func (s *stage) getLastPage() uint32 {
-	if s == nil || len(s.slots) == 0 {
+type slot struct {
+	// index is the 1-based index of the page's image in stage.file, or 0.
+	index uint32
+	// isRelative is set if the image may have bytes of the committed page.
+	isRelative bool
+}
+
+// countPages accepts a nil stage.
+func (s *stage) countPages() int {
+	if s == nil {
 		return 0
 	}
-	return uint32(len(s.slots) - 1)
+	return int(s.pageCount)
 }
 
-func (s *stage) writePage(page uint32, image []byte) error {
-	if missingCount := int(page) + 1 - len(s.slots); missingCount > 0 {
-		s.slots = append(s.slots, make([]uint32, missingCount)...)
+func (s *stage) getSlot(page uint32) slot {
+	if chunk := s.chunks[page/chunkPageCount]; chunk != nil {
+		return chunk[page%chunkPageCount]
 	}
-	slot := s.slots[page]
-	if slot == 0 {
-		slot = s.pageCount + 1
+	return slot{}
+}
+
+func (s *stage) writePage(pagePatch chain.PagePatch, image []byte) error {
+	page, isRelative := pagePatch.Page, !patch.IgnoresPrevious(pagePatch.Data)
+	if s.chunks[page/chunkPageCount] == nil {
+		if err := s.memory.Charge(chunkBytes); err != nil {
+			return err
+		}
+		s.chunks[page/chunkPageCount] = new([chunkPageCount]slot)
 	}
-	if _, err := s.file.WriteAt(image, int64(slot-1)*int64(len(image))); err != nil {
+	written := &s.chunks[page/chunkPageCount][page%chunkPageCount]
+	// A failed write may leave a part of image in the file.
+	written.isRelative, s.hasRelativePages = written.isRelative || isRelative, s.hasRelativePages || isRelative
+	index := cmp.Or(written.index, s.pageCount+1)
+	if _, err := s.file.WriteAt(image, int64(index-1)*int64(len(image))); err != nil {
 		return err
 	}
-	s.slots[page], s.pageCount = slot, max(s.pageCount, slot)
+	*written, s.pageCount, s.lastPage = slot{index, isRelative}, max(s.pageCount, index), max(s.lastPage, page)
 	return nil
 }
 
-// readPage leaves image unchanged unless page is staged.
-func (s *stage) readPage(page uint32, image []byte) (isStaged bool, err error) {
-	if page > s.getLastPage() || s.slots[page] == 0 {
-		return false, nil
-	}
-	_, err = s.file.ReadAt(image, int64(s.slots[page]-1)*int64(len(image)))
-	return true, err
+func (s *stage) readPage(page uint32, image []byte) error {
+	_, err := s.file.ReadAt(image, int64(s.getSlot(page).index-1)*int64(len(image)))
+	return err
 }
 
 // copyPages passes writer the staged pages that overrides lacks.
@@ -59,16 +87,37 @@ func (s *stage) copyPages(ctx context.Context, writer *pageWriter, overrides []c
 	for _, pagePatch := range overrides {
 		isOverridden[pagePatch.Page] = true
 	}
-	for page := uint32(1); page <= min(s.getLastPage(), writer.pageCount); page++ {
-		isStaged, err := s.readPage(page, writer.image)
-		if isStaged && err == nil && !isOverridden[page] {
-			err = writer.writePage(ctx, page, writer.image)
-		}
-		if err != nil {
-			return err
+	for _, chunkIndex := range slices.Sorted(maps.Keys(s.chunks)) {
+		for offset, staged := range s.chunks[chunkIndex] {
+			page := chunkIndex*chunkPageCount + uint32(offset)
+			if staged.index == 0 || isOverridden[page] {
+				continue
+			} else if err := s.readPage(page, writer.image); err != nil {
+				return err
+			} else if err = writer.writePage(ctx, page, writer.image); err != nil {
+				return err
+			}
 		}
 	}
 	return ctx.Err()
+}
+
+// replaceHashes gives the staged pages their hashes, from firstPage. A relative one gets zero, which makes an agent send
+// the page again: its hash would reveal the bytes that the patch has copied.
+func (s *stage) replaceHashes(firstPage uint32, hashes []chain.Checksum, pageSize int) error {
+	image := make([]byte, pageSize)
+	for index := range hashes {
+		page := firstPage + uint32(index)
+		if staged := s.getSlot(page); staged.isRelative {
+			hashes[index] = chain.Checksum{}
+		} else if staged.index != 0 {
+			if err := s.readPage(page, image); err != nil {
+				return err
+			}
+			hashes[index] = chain.HashPage(page, image)
+		}
+	}
+	return nil
 }
 
 // selectStage returns the staged pages that apply to base. It needs writerLock, as do the other uses of Feed.stage.
@@ -82,6 +131,7 @@ func (f *Feed) selectStage(base sourceapi.Base) *stage {
 func (f *Feed) discardStage() {
 	if f.stage != nil {
 		_ = f.stage.file.Close() // Its content is no longer needed.
+		f.stage.memory.Release()
 		f.stage = nil
 		f.setStagedBytes(0)
 	}
@@ -122,29 +172,31 @@ func (f *Feed) StagePages(ctx context.Context, request sourceapi.StagedPages) er
 			if err != nil {
 				return err
 			}
-			f.stage = &stage{file: file, base: request.Base}
+			f.stage = &stage{file: file, base: request.Base, chunks: map[uint32]*[chunkPageCount]slot{}, memory: f.tenant.NewAllowance()}
 		}
-		defer func() { f.setStagedBytes(int64(f.stage.pageCount) * int64(pages.PageSize())) }()
-		return f.service.decodePages(ctx, request.Pages, pages.PageSize(), pages, f.stage.writePage)
+		defer func() { f.setStagedBytes(int64(f.stage.countPages()) * int64(pages.PageSize())) }()
+		return f.limitMismatches(hasRelativePatch(request.Pages), func() error {
+			return decodePages(ctx, request.Pages, pages.PageSize(), pages, f.stage.writePage)
+		})
 	})
 }
 
 // decodePages passes write the image that each of patches makes of its page in base, which may be nil.
-func (s *Service) decodePages(
-	ctx context.Context, patches []chain.PagePatch, pageSize int, base chain.PageSource, write func(page uint32, image []byte) error,
+func decodePages(
+	ctx context.Context, patches []chain.PagePatch, pageSize int, base chain.PageSource, write func(pagePatch chain.PagePatch, image []byte) error,
 ) error {
 	image, buffer := make([]byte, pageSize), make([]byte, pageSize)
 	for _, pagePatch := range patches {
 		var previous []byte
-		err := s.checkPageNumber(pagePatch.Page, pageSize)
-		if err == nil && base != nil && !patch.IgnoresPrevious(pagePatch.Data) && pagePatch.Page <= base.Position().PageCount {
+		var err error
+		if base != nil && !patch.IgnoresPrevious(pagePatch.Data) && pagePatch.Page <= base.Position().PageCount {
 			previous, err = buffer, base.ReadPages(ctx, pagePatch.Page, buffer)
 		}
 		if err == nil {
 			err = applyPatch(image, previous, pagePatch)
 		}
 		if err == nil {
-			err = write(pagePatch.Page, image)
+			err = write(pagePatch, image)
 		}
 		if err != nil {
 			return err
@@ -153,31 +205,33 @@ func (s *Service) decodePages(
 	return nil
 }
 
-// ReadPageHashes returns the hashes of the tenant's pages, with the staged ones in their place.
+// ReadPageHashes returns the hashes of the tenant's pages, with the staged ones in their place. A page that is neither has zero.
 func (f *Feed) ReadPageHashes(ctx context.Context, request sourceapi.HashRequest) (hashes []chain.Checksum, err error) {
 	err = f.withBase(ctx, request.Session, request.Base, func(pages chain.PageSource) (err error) {
-		staged, pageSize, pageCount := f.selectStage(request.Base), pages.PageSize(), pages.Position().PageCount
-		hashes, err = hashPages(request, pageSize, max(pageCount, staged.getLastPage()), func(firstPage uint32, buffer []byte) (err error) {
-			committed := buffer[:min(int64(len(buffer)), max(0, int64(pageCount)-int64(firstPage)+1)*int64(pageSize))]
-			if clear(buffer[len(committed):]); len(committed) > 0 {
-				err = pages.ReadPages(ctx, firstPage, committed)
-			}
-			for offset := 0; err == nil && offset < len(buffer); offset += pageSize {
-				_, err = staged.readPage(firstPage+uint32(offset/pageSize), buffer[offset:][:pageSize])
-			}
-			return err
+		staged, pageSize := f.selectStage(request.Base), pages.PageSize()
+		hashes, err = hashPages(request, pageSize, pages.Position().PageCount, func(firstPage uint32, buffer []byte) error {
+			return pages.ReadPages(ctx, firstPage, buffer)
 		})
-		return err
+		if err != nil || staged == nil {
+			return err
+		}
+		hashes = append(hashes, make([]chain.Checksum, max(0, countHashes(request, pageSize, staged.lastPage)-len(hashes)))...)
+		return staged.replaceHashes(request.FirstPage, hashes, pageSize)
 	})
 	return hashes, err
+}
+
+// countHashes returns the length of the reply to request for a database that ends at lastPage.
+func countHashes(request sourceapi.HashRequest, pageSize int, lastPage uint32) int {
+	return int(max(0, min(int64(request.PageCount), int64(sourceapi.MaxHashedBytes/pageSize), int64(lastPage)-int64(request.FirstPage)+1)))
 }
 
 // hashPages answers request for a database that ends at lastPage, and whose consecutive pages read returns.
 func hashPages(
 	request sourceapi.HashRequest, pageSize int, lastPage uint32, read func(firstPage uint32, buffer []byte) error,
 ) (hashes []chain.Checksum, _ error) {
-	count := int(min(int64(request.PageCount), int64(sourceapi.MaxHashedBytes/pageSize), int64(lastPage)-int64(request.FirstPage)+1))
-	buffer := make([]byte, min(readBufferBytes, max(0, count)*pageSize))
+	count := countHashes(request, pageSize, lastPage)
+	buffer := make([]byte, min(readBufferBytes, count*pageSize))
 	for len(hashes) < count {
 		firstPage, run := request.FirstPage+uint32(len(hashes)), buffer[:min(len(buffer), (count-len(hashes))*pageSize)]
 		if err := read(firstPage, run); err != nil {

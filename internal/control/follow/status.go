@@ -26,6 +26,7 @@ func (f *Feed) PrepareStatus(ctx context.Context) {
 func (f *Feed) DescribeSource(status *adminapi.TenantStatus) {
 	m, now := f.tenant.GetManifest(), f.service.options.Clock.Now()
 	status.Uncaptured = append(adminapi.List[adminapi.Range]{}, adminapi.NewRanges(m.ListUncapturedRanges())...)
+	status.Uncertain = append(adminapi.List[adminapi.Range](nil), adminapi.NewRanges(m.ListUncertainRanges())...)
 	if m.Source.IsCutOver && status.BackupTxid >= m.Source.Watermark.Txid {
 		return
 	}

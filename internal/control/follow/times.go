@@ -25,15 +25,19 @@ type timePlan struct {
 }
 
 // planTimes times transactions, which follow head. No commit may be at or before closedTime, or after now.
-// listed has the periods of the manifest.
+// listed has the periods of the manifest. The agent has confirmed that none of transactions precedes confirmedTime.
 func planTimes(
-	head chain.Position, closedTime, now chain.Time, transactions []sourceapi.Transaction, listed []manifest.SourcePeriod,
+	head chain.Position, closedTime, confirmedTime, now chain.Time, transactions []sourceapi.Transaction, listed []manifest.SourcePeriod,
 ) (plan timePlan) {
 	for index, transaction := range transactions {
 		commitTime := max(min(transaction.NotAfter, now), closedTime+1)
 		notBefore := transaction.NotBefore
 		if notBefore == 0 || notBefore > now.Add(sourceapi.MaxTimeInterval) {
 			notBefore = closedTime
+		}
+		if !transaction.IsResync && transaction.NotAfter > confirmedTime {
+			// A killed agent has not stored the watermarks that it sent.
+			notBefore = max(notBefore, min(confirmedTime, now))
 		}
 		txid := head.Txid + chain.Txid(index)
 		period := manifest.SourcePeriod{IsCaptured: !transaction.IsResync, Range: chain.Range{
@@ -81,7 +85,11 @@ func (f *Feed) assignTimes(ctx context.Context, head chain.Position, transaction
 	if !first.IsResync || !changesNothing(first, head) {
 		closedTime = max(closedTime, head.Time)
 	}
-	plan := planTimes(head, closedTime, f.service.options.Clock.Now(), transactions, f.tenant.GetManifest().Source.Periods)
+	var confirmedTime chain.Time
+	if confirmed := f.getAcceptedWatermark().SelectLater(f.tenant.GetManifest().Source.Watermark); confirmed.Txid <= head.Txid && !followsGap {
+		confirmedTime = confirmed.Time
+	}
+	plan := planTimes(head, closedTime, confirmedTime, f.service.options.Clock.Now(), transactions, f.tenant.GetManifest().Source.Periods)
 	if len(plan.periods) == 0 {
 		return plan.times, nil
 	}

@@ -20,6 +20,9 @@ import (
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 )
 
+// bulkStageBytes is the memory above which the index of staged pages counts as bulk work.
+const bulkStageBytes = 1 << 20
+
 func startFollowService(shared *host) *follow.Service {
 	return follow.Start(follow.Options{
 		Config: shared.Config, Clock: shared.Clock, FS: shared.FS, Store: shared.Store, Tasks: shared.tasks,
@@ -151,6 +154,10 @@ func (t followedTenant) WritePages(ctx context.Context, sizeBytes int64, use fun
 
 func (t followedTenant) CreateScratchFile() (vfs.File, error) {
 	return vfs.CreateUnlinkedFile(t.newScratchFS(), t.host.getTemporaryDirectory(), "staged-")
+}
+
+func (t followedTenant) NewAllowance() resource.Allowance {
+	return t.host.Resources.Memory.NewAllowance(resource.SelectOwner(t.name, false), bulkStageBytes)
 }
 
 func (t followedTenant) CheckImport(ctx context.Context, pages chain.PageSource) (report adminapi.ImportReport, err error) {

@@ -7,7 +7,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 )
 
-// maxSourcePeriodCount bounds Source.Periods. Beyond it the oldest two are merged.
+// maxSourcePeriodCount bounds Source.Periods. Beyond it the two with the least time between them are merged.
 const maxSourcePeriodCount = 1024
 
 // Source describes the file whose commits a tenant receives from an agent, or received until its cutover. It needs format 5.
@@ -159,7 +159,13 @@ func (m *Manifest) AddSourcePeriod(added SourcePeriod) {
 	periods = append(periods, added)
 	slices.SortStableFunc(periods, func(a, b SourcePeriod) int { return cmp.Compare(a.FromTime, b.FromTime) })
 	if len(periods) > maxSourcePeriodCount {
-		periods = slices.Replace(periods, 0, 2, periods[0].Merge(periods[1]))
+		closest := 0
+		for index := range len(periods) - 1 {
+			if periods[index+1].FromTime-periods[index].ToTime < periods[closest+1].FromTime-periods[closest].ToTime {
+				closest = index
+			}
+		}
+		periods = slices.Replace(periods, closest, closest+2, periods[closest].Merge(periods[closest+1]))
 	}
 	if !slices.Equal(periods, m.Source.Periods) {
 		m.Source.Periods = periods
@@ -168,9 +174,14 @@ func (m *Manifest) AddSourcePeriod(added SourcePeriod) {
 }
 
 // ListUncapturedRanges returns the retained periods whose commits are unknown.
-func (m *Manifest) ListUncapturedRanges() (ranges []chain.Range) {
+func (m *Manifest) ListUncapturedRanges() []chain.Range { return m.listPeriodRanges(false) }
+
+// ListUncertainRanges returns the retained periods of which only the commit times are unknown.
+func (m *Manifest) ListUncertainRanges() []chain.Range { return m.listPeriodRanges(true) }
+
+func (m *Manifest) listPeriodRanges(isCaptured bool) (ranges []chain.Range) {
 	for _, period := range m.Source.Periods {
-		if !period.IsCaptured && period.ToTime >= m.Horizon.Time {
+		if period.IsCaptured == isCaptured && period.ToTime >= m.Horizon.Time {
 			ranges = append(ranges, period.Range)
 		}
 	}

@@ -25,6 +25,8 @@ type binding struct {
 	Verified sourceapi.VerifiedState `json:"verified,omitzero"`
 	// Unreported is set from the discovery of a change that bypassed the WAL until its resync is delivered.
 	Unreported bypassedChange `json:"unreported_change,omitzero"`
+	// Correction is set once a reply has shown that spooled commits may have wrong times.
+	Correction clockCorrection `json:"clock_correction,omitzero"`
 }
 
 // bypassedChange says that the file was changed without a commit, between Verified and FoundTime.

@@ -193,7 +193,7 @@ func (c *capture) readCommits() error {
 	}
 	for err == nil && !c.reader.IsCaughtUp() {
 		if c.spool.IsFull() {
-			err = fmt.Errorf("%w at --max-spool-bytes %d", errSpoolFull, c.agent.budget.LimitBytes)
+			err = fmt.Errorf("%w at --max-spool-bytes %d, or its disk is short of space", errSpoolFull, c.agent.budget.LimitBytes)
 		} else {
 			err = c.readCommit()
 		}
@@ -343,14 +343,18 @@ func (c *capture) allowRestart() error {
 func (c *capture) limitWAL(cause error) error {
 	walBytes, options := c.reader.GetWALBytes(), c.agent.options
 	c.updateStatus(func() { c.walBytes = walBytes })
+	limitBytes, limitName := options.MaxWALBytes, fmt.Sprintf("--max-wal-bytes %d", options.MaxWALBytes)
+	if freeBytes, err := options.FS.ReadFreeBytes(c.path); err == nil && freeBytes < limitBytes {
+		limitBytes, limitName = freeBytes, "the free space of its disk"
+	}
 	switch {
-	case walBytes < options.MaxWALBytes:
+	case walBytes < limitBytes:
 		c.setProblem(&c.captureProblem, fmt.Errorf("%w, so commits wait in the WAL", cause))
 		return nil
 	case options.OnSpoolFull == Resync || c.isScanningForResync():
-		return fmt.Errorf("%w, and the WAL has reached --max-wal-bytes %d, so commits are not captured", cause, options.MaxWALBytes)
+		return fmt.Errorf("%w, and the WAL has reached %s, so commits are not captured", cause, limitName)
 	}
-	c.setProblem(&c.captureProblem, fmt.Errorf("%w, and the WAL has reached --max-wal-bytes %d, so writes are refused", cause, options.MaxWALBytes))
+	c.setProblem(&c.captureProblem, fmt.Errorf("%w, and the WAL has reached %s, so writes are refused", cause, limitName))
 	isBlocked, err := c.reader.SetWritesBlocked(true)
 	if c.updateStatus(func() { c.blocksWrites = isBlocked }); !isBlocked {
 		c.captureWake.Notify()

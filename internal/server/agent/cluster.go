@@ -29,6 +29,8 @@ type cluster struct {
 	nodes     []Node
 	nodeIndex atomic.Uint64
 	clock     *sourceapi.Clock
+
+	smallBodies, largeBodies lane
 }
 
 // call moves on to the next node if send gets no answer.
@@ -76,5 +78,5 @@ func isSessionEnded(err error) bool {
 func isRefusal(err error) bool {
 	code := failure.CodeOf(err)
 	return isSessionEnded(err) || code == failure.InvalidRequest || code == failure.Unauthorized || code == failure.Forbidden ||
-		code == failure.TooLarge
+		code == failure.TooLarge || code == failure.Conflict || code == failure.QuotaExceeded
 }

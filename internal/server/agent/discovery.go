@@ -2,11 +2,15 @@ package agent
 
 import (
 	"context"
+	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
@@ -16,6 +20,13 @@ import (
 
 // listingInterval is the time between two listings of the directory. Events announce new files at once.
 const listingInterval = time.Minute
+
+const (
+	// descriptorsPerFile are the database, its WAL and its wal-index.
+	descriptorsPerFile = 3
+	// Half of the descriptor limit, up to maxReservedDescriptorCount, is for sockets, spools and listings.
+	maxReservedDescriptorCount = 512
+)
 
 // Directory selects the files that FollowDirectory follows.
 type Directory struct {
@@ -49,9 +60,12 @@ func (d Directory) matches(fileName string) bool {
 // discovery starts a follower for each matching file.
 type discovery struct {
 	*Agent
-	directory Directory
-	running   sync.WaitGroup
-	wake      contextutil.Signal
+	directory    Directory
+	running      sync.WaitGroup
+	wake         contextutil.Signal
+	maxFileCount int
+	// listingProblem is the last warning about the directory, or "".
+	listingProblem string
 
 	namesMutex sync.Mutex
 	// changedNames has "" if the directory must be listed.
@@ -68,6 +82,12 @@ func (a *Agent) FollowDirectory(ctx context.Context, directory Directory) (err e
 		return err
 	}
 	d := &discovery{Agent: a, directory: directory, wake: contextutil.NewSignal(), changedNames: map[string]bool{}}
+	var limit unix.Rlimit
+	if err = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
+		return err
+	}
+	descriptorCount := int(min(limit.Cur, math.MaxInt32))
+	d.maxFileCount = (descriptorCount - min(descriptorCount/2, maxReservedDescriptorCount)) / descriptorsPerFile
 	if err = a.watcher.WatchListing(directory.Path, d.noteChange); err != nil {
 		return err
 	}
@@ -108,7 +128,10 @@ func (d *discovery) run(ctx context.Context) error {
 			if fileName != "" {
 				d.addFile(ctx, fileName, true)
 			} else if err := d.listDirectory(ctx); err != nil {
-				return err
+				d.logListingProblem(err.Error())
+				listings.Reset(maxCallRetryDelay)
+			} else {
+				listings.Reset(listingInterval)
 			}
 		}
 	}
@@ -129,7 +152,19 @@ func (d *discovery) resumeSpools(ctx context.Context) error {
 	return err
 }
 
+// logListingProblem logs problem unless that is empty or a repetition.
+func (d *discovery) logListingProblem(problem string) {
+	if problem != "" && problem != d.listingProblem {
+		d.options.Logger.Warn("found no file to back up", "directory", d.directory.Path, "pattern", d.directory.Pattern, "cause", problem)
+	}
+	d.listingProblem = problem
+}
+
+// listDirectory also watches the directory to which the path leads now.
 func (d *discovery) listDirectory(ctx context.Context) error {
+	if err := d.watcher.WatchListing(d.directory.Path, d.noteChange); err != nil {
+		return err
+	}
 	entries, err := os.ReadDir(d.directory.Path)
 	if err != nil {
 		return err
@@ -141,6 +176,11 @@ func (d *discovery) listDirectory(ctx context.Context) error {
 			d.addFile(ctx, entry.Name(), false)
 		}
 	}
+	var problem string
+	if len(present) == 0 {
+		problem = "no name matches; the pattern has no braces, and subdirectories are ignored"
+	}
+	d.logListingProblem(problem)
 	for _, file := range d.listFollowers() {
 		if !present[filepath.Base(file.path)] {
 			file.retryWake.Notify()
@@ -169,9 +209,11 @@ func (d *discovery) addFile(ctx context.Context, fileName string, hasAppeared bo
 	}
 	d.mutex.Lock()
 	existing, wasUnnamed := d.followers[name], d.unnamedFiles[fileName]
-	err := catalog.ValidateNewName(name)
+	err, remedy := catalog.ValidateNewName(name), "rename the file, or add a symbolic link to it that has another name"
 	if existing != nil && existing.path != path {
 		err = failure.Errorf(failure.TenantExists, "tenant %s follows %s", name, existing.path)
+	} else if err == nil && existing == nil && len(d.followers) >= d.maxFileCount {
+		err, remedy = fmt.Errorf("the limit of open files allows %d databases", d.maxFileCount), "raise LimitNOFILE or `ulimit -Hn`, and restart the agent"
 	}
 	if delete(d.unnamedFiles, fileName); err != nil {
 		d.unnamedFiles[fileName] = true
@@ -179,8 +221,7 @@ func (d *discovery) addFile(ctx context.Context, fileName string, hasAppeared bo
 	d.mutex.Unlock()
 	switch {
 	case err != nil && !wasUnnamed:
-		d.options.Logger.Warn("the file is not being backed up", "file", path,
-			"cause", err.Error()+"; rename the file, or add a symbolic link to it that has another name")
+		d.options.Logger.Warn("the file is not being backed up", "file", path, "cause", err.Error()+"; "+remedy)
 	case err != nil:
 	case existing == nil:
 		file := d.addFollower(name, path)

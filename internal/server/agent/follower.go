@@ -51,6 +51,11 @@ type follower struct {
 	hasRegistered bool
 	// hasSessionEnded is set from the end of a session until the cluster accepts the file again.
 	hasSessionEnded bool
+	// needsNewEpoch is set once the tenant has a state that the spool lacks, which an agent with a copy of the spool may have sent.
+	needsNewEpoch bool
+	// fencedError is the answer to fencedRegistration. A repetition would take the tenant during any pause of its agent.
+	fencedRegistration sourceapi.Registration
+	fencedError        error
 
 	spool  *spool.Spool
 	hashes pageHashes
@@ -58,6 +63,9 @@ type follower struct {
 	captureRequests                                               chan func(*capture)
 	captureWake, uploadWake, urgentUpload, cutoverWake, retryWake contextutil.Signal
 	bindingMutex                                                  sync.Mutex
+	// correctionMutex guards storedCorrection, the correction of the clock that the spool's entries account for.
+	correctionMutex  sync.Mutex
+	storedCorrection time.Duration
 
 	mutex   sync.Mutex
 	binding binding
@@ -107,6 +115,14 @@ func newBackoff(maxDelay time.Duration) *backoff.ExponentialBackOff {
 	return &backoff.ExponentialBackOff{InitialInterval: minRetryDelay, RandomizationFactor: 0.3, Multiplier: 1.5, MaxInterval: maxDelay}
 }
 
+// limitRetryDelay lets only the delay after a refusal grow beyond maxCallRetryDelay.
+func limitRetryDelay(delay time.Duration, err error) time.Duration {
+	if isRefusal(err) {
+		return delay
+	}
+	return min(delay, maxCallRetryDelay)
+}
+
 // waitForRetry ends early if the file appears again.
 func (f *follower) waitForRetry(ctx context.Context, delay time.Duration) bool {
 	select {
@@ -130,7 +146,7 @@ func (f *follower) run(ctx context.Context) error {
 		if time.Since(attemptTime) > maxRefusalRetryDelay {
 			retries.Reset()
 		}
-		delay := retries.NextBackOff()
+		delay := limitRetryDelay(retries.NextBackOff(), err)
 		switch {
 		case ctx.Err() != nil:
 			return nil
@@ -146,10 +162,7 @@ func (f *follower) run(ctx context.Context) error {
 			f.logger.Info("the tenant was cut over, and the file is read-only")
 			f.updateStatus(func() { f.isCutOver, f.startProblem = true, "" })
 			delay = math.MaxInt64
-		case !isRefusal(err):
-			f.setProblem(&f.startProblem, err)
-			delay = min(delay, maxCallRetryDelay)
-		case time.Since(startTime) > creationDuration:
+		case !isRefusal(err) || time.Since(startTime) > creationDuration:
 			f.setProblem(&f.startProblem, err)
 		}
 		if !f.waitForRetry(ctx, delay) {
@@ -199,7 +212,8 @@ func (f *follower) followFile(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	f.hashes.path = filepath.Join(f.directory, pageHashesName)
+	f.hashes.table.path, f.hashes.undoLog.path = filepath.Join(f.directory, pageHashesName), filepath.Join(f.directory, undoLogName)
+	f.hashes.getFlushedSum = func() chain.Checksum { return opened.GetFlushedState().HashSum }
 	f.updateStatus(func() { f.binding, f.spool = stored, opened })
 	defer func() {
 		f.updateStatus(func() { f.spool, f.isConnected, f.captureProblem, f.uploadProblem = nil, false, "", "" })
@@ -207,7 +221,7 @@ func (f *follower) followFile(ctx context.Context) (err error) {
 		err = errors.Join(err, f.hashes.close())
 	}()
 	state, isUsable := opened.GetState()
-	if err = f.hashes.load(state.HashCount); err != nil {
+	if err = f.hashes.load(state.HashCount, state.HashSum); err != nil {
 		return err
 	}
 	for isUsable = isUsable && stored.PageSize != 0 && f.hashes.sum == state.HashSum; ; isUsable = false {
@@ -247,6 +261,9 @@ func (f *follower) explainSessionEnd(err error) error {
 
 // openReader refuses a page size that the tenant cannot take.
 func (f *follower) openReader(cursor walreader.Cursor, watermark time.Time) (*walreader.Reader, error) {
+	if watermark.After(time.Now()) {
+		watermark = f.agent.clock.GetStartTime().Add(-1) // The clock has gone back since it was stored.
+	}
 	reader, err := walreader.Open(f.agent.watcher, f.path, cursor, watermark, f.captureWake.Notify)
 	if err != nil {
 		return nil, err
@@ -297,11 +314,11 @@ func (f *follower) downloadHashes(ctx context.Context, hasDiverged bool) error {
 	}
 	state, isPresent := f.spool.GetState()
 	uploads := uploader{follower: f}
-	if isPresent && !hasDiverged && f.getBinding().PageSize != 0 && !state.IsStaging && state.Base != (sourceapi.Base{}) {
+	if isPresent && !hasDiverged && f.getBinding().PageSize != 0 && state.Base != (sourceapi.Base{}) {
 		if err := uploads.deliverSpool(ctx); err != nil {
 			return err
 		}
-		if err := f.readHashes(ctx, true); err != nil || f.hashes.sum == state.HashSum {
+		if err := f.readHashes(ctx, !state.IsStaging); err != nil || f.hashes.sum == state.HashSum {
 			return err
 		}
 		return errDiverged
@@ -309,7 +326,8 @@ func (f *follower) downloadHashes(ctx context.Context, hasDiverged bool) error {
 	if err := f.registerFile(ctx, &uploads); err != nil {
 		return err
 	}
-	if err := f.readHashes(ctx, false); err != nil {
+	// A resync that needs no pages of an earlier one can be sent again to another owner.
+	if err := f.readHashes(ctx, !f.getBinding().Session.IsCopying()); err != nil {
 		return err
 	}
 	if err := f.spool.Reset(spool.State{
@@ -317,7 +335,10 @@ func (f *follower) downloadHashes(ctx context.Context, hasDiverged bool) error {
 	}); err != nil {
 		return err
 	}
-	return f.updateBinding(func(next *binding) { next.TxidOffset = 0 })
+	if err := f.storeClockCorrection(); err != nil { // It concerns no later entry.
+		return err
+	}
+	return f.updateBinding(func(next *binding) { next.TxidOffset, next.Correction = 0, clockCorrection{} })
 }
 
 // registerFile opens a session for the file as it is now.
@@ -346,7 +367,7 @@ func (f *follower) readHashes(ctx context.Context, discardsStaged bool) error {
 			return err
 		}
 	}
-	for err := f.hashes.load(0); err == nil; {
+	for err := f.hashes.load(0, chain.Checksum{}); err == nil; {
 		var hashes []chain.Checksum
 		if err = f.agent.cluster.call(ctx, callTimeout, func(ctx context.Context, node Node) (err error) {
 			hashes, err = node.ReadPageHashes(ctx, request)
@@ -358,7 +379,7 @@ func (f *follower) readHashes(ctx context.Context, discardsStaged bool) error {
 			return err
 		}
 		for _, hash := range hashes {
-			f.hashes.set(request.FirstPage, hash)
+			f.hashes.store(request.FirstPage, hash)
 			request.FirstPage++
 		}
 	}
@@ -406,10 +427,7 @@ func (f *follower) keepCapturing(ctx context.Context) error {
 		case !isAbsent:
 			f.setProblem(&f.captureProblem, err)
 		}
-		delay := retries.NextBackOff()
-		if isAbsent || !isRefusal(err) {
-			delay = min(delay, maxCallRetryDelay)
-		}
+		delay := limitRetryDelay(retries.NextBackOff(), err)
 		for isFirst := true; isFirst || errors.Is(err, errSpoolFull) && f.spool.IsFull(); isFirst = false {
 			if !f.waitForRetry(ctx, delay) {
 				return nil

@@ -2,10 +2,12 @@ package agent
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/sourceapi"
 )
 
@@ -24,7 +26,7 @@ func (a *Agent) sendHeartbeats(ctx context.Context) {
 			}
 		}
 		if offset := a.clock.GetOffset(); err == nil && (offset-storedOffset).Abs() > storedOffsetTolerance {
-			if err = a.saveIdentity(offset); err == nil {
+			if err = a.storeClockOffset(offset); err == nil {
 				storedOffset = offset
 			}
 		}
@@ -37,6 +39,16 @@ func (a *Agent) sendHeartbeats(ctx context.Context) {
 		}
 		isFailing, delay = err != nil, sourceapi.HeartbeatInterval-time.Since(startTime)
 	}
+}
+
+// storeClockOffset first marks the entries that the former offset has timed, since the next process sees no correction.
+func (a *Agent) storeClockOffset(offset time.Duration) error {
+	for _, file := range a.listFollowers() {
+		if err := file.storeClockCorrection(); err != nil {
+			return err
+		}
+	}
+	return a.saveIdentity(offset)
 }
 
 func (a *Agent) sendHeartbeat(ctx context.Context, followers []*follower) error {
@@ -73,6 +85,10 @@ func (a *Agent) sendHeartbeat(ctx context.Context, followers []*follower) error 
 func (f *follower) buildReport() (report sourceapi.FileReport, isReported bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	if f.isCutOver {
+		// A tenant that follows the file again, as after a recovery, answers that it lacks this Base.
+		return sourceapi.FileReport{Session: f.binding.Session, Base: sourceapi.Base{Txid: math.MaxInt64}}, !f.binding.Session.IsCopying()
+	}
 	if !f.isConnected || f.binding.Session.IsCopying() || f.reader == nil && f.spool.IsPublished() {
 		return report, false
 	}
@@ -103,6 +119,13 @@ func (f *follower) advancePublishedTimeLocked() {
 }
 
 func (f *follower) acceptReply(reply sourceapi.FileReply) {
+	var isCutOver bool
+	if f.updateStatus(func() { isCutOver = f.isCutOver }); isCutOver {
+		if reply.Error != nil && reply.Error.Code == failure.SourceDiverged {
+			f.retryWake.Notify()
+		}
+		return
+	}
 	f.updateStatus(func() {
 		if reply.Error != nil {
 			f.needsConnect = true

@@ -101,7 +101,8 @@ func (a *Agent) collectMetrics(output chan<- prometheus.Metric) {
 	addMetric(gauge, "lag_seconds", "Age of the last time through which the agent knows that every commit is published.", status.Lag.Seconds(), nil)
 	addMetric(gauge, "heartbeat_age_seconds", "Time since the last heartbeat that the cluster has answered.", status.HeartbeatAge.Seconds(), nil)
 	addMetric(gauge, "spool_bytes", "Size of the spool.", float64(status.SpoolBytes), nil)
-	addMetric(gauge, "spool_limit_bytes", "The value of --max-spool-bytes.", float64(a.budget.LimitBytes), nil)
+	addMetric(gauge, "spool_limit_bytes", "The value of --max-spool-bytes, or less if the disk is short of space.",
+		float64(a.budget.MeasureLimit(a.options.FS, a.options.SpoolDirectory)), nil)
 	addMetric(gauge, "wal_max_bytes", "Size of the committed frames in the largest WAL.", float64(status.MaxWALBytes), nil)
 	addMetric(counter, "commits_total", "Commits that were captured.", float64(status.CommitCount), nil)
 	addMetric(counter, "resyncs_total", "Scans that followed a period in which commits may have been missed.", float64(status.ResyncCount), nil)

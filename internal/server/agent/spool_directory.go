@@ -12,7 +12,10 @@ import (
 	"bilberry.dev/bilberry/internal/server/agent/spool"
 )
 
-const pageHashesName = "page-hashes"
+const (
+	pageHashesName = "page-hashes"
+	undoLogName    = "page-hashes-undo"
+)
 
 // listSpoolDirectory separates the names that the agent creates in f.directory from all others.
 func (f *follower) listSpoolDirectory() (ownNames, foreignNames []string, _ error) {
@@ -23,7 +26,7 @@ func (f *follower) listSpoolDirectory() (ownNames, foreignNames []string, _ erro
 	for _, entry := range entries {
 		name := entry.Name()
 		isTemporary := strings.HasPrefix(name, "."+bindingName)
-		if entry.Type().IsRegular() && (name == bindingName || name == pageHashesName || isTemporary || spool.IsSegmentName(name)) {
+		if entry.Type().IsRegular() && (name == bindingName || name == pageHashesName || name == undoLogName || isTemporary || spool.IsSegmentName(name)) {
 			ownNames = append(ownNames, name)
 		} else {
 			foreignNames = append(foreignNames, name)
@@ -71,5 +74,5 @@ func (f *follower) describeSpoolFiles() string {
 	if _, foreignNames, err := f.listSpoolDirectory(); err == nil && len(foreignNames) == 0 {
 		return f.directory
 	}
-	return fmt.Sprintf("%s, %s and *.spool from %s", bindingName, pageHashesName, f.directory)
+	return fmt.Sprintf("%s, %s, %s and *.spool from %s", bindingName, pageHashesName, undoLogName, f.directory)
 }

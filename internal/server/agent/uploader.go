@@ -24,13 +24,20 @@ const (
 // uploader delivers a spool in order. It is the only writer of the follower's fields that describe the tenant.
 type uploader struct {
 	*follower
-	// divergedBase is the Base of the last call that failed with source_diverged.
-	divergedBase *sourceapi.Base
+	// feed is sourceapi.State.Feed of the last reply, and divergence the last call that failed with source_diverged.
+	feed       string
+	divergence divergence
+}
+
+// divergence identifies a failed call by its first entry, and by the feed that has answered the next registration.
+type divergence struct {
+	position spool.Position
+	feed     string
 }
 
 // run returns an error only if the session or the spool has ended.
 func (u *uploader) run(ctx context.Context) error {
-	for retries := newBackoff(maxCallRetryDelay); ; {
+	for retries := newBackoff(maxRefusalRetryDelay); ; {
 		startTime := time.Now()
 		err := u.deliverSpool(ctx)
 		switch {
@@ -40,7 +47,7 @@ func (u *uploader) run(ctx context.Context) error {
 			return err
 		case err != nil:
 			u.setProblem(&u.uploadProblem, err)
-			if !contextutil.Sleep(ctx, retries.NextBackOff()) {
+			if !contextutil.Sleep(ctx, limitRetryDelay(retries.NextBackOff(), err)) {
 				return nil
 			}
 			continue
@@ -70,7 +77,7 @@ func (u *uploader) waitForEntries(ctx context.Context, batchTime time.Time) bool
 func (u *uploader) deliverSpool(ctx context.Context) error {
 	needsConnect := false
 	u.updateStatus(func() { needsConnect, u.needsConnect = u.needsConnect || !u.isConnected, false })
-	if needsConnect {
+	if needsConnect || u.countUndeliveredBytes() > 0 && !u.agent.clock.IsConfirmed() {
 		if err := u.connect(ctx); err != nil {
 			u.updateStatus(func() { u.needsConnect = true })
 			return err
@@ -119,12 +126,16 @@ func (u *uploader) releaseSpool() error {
 // handleSendError decides where the delivery continues after the call for entry has failed with err.
 func (u *uploader) handleSendError(ctx context.Context, entry spool.Entry, err error) error {
 	switch code, isCopying := failure.CodeOf(err), u.getBinding().Session.IsCopying(); {
-	case code == failure.SourceDiverged && u.divergedBase != nil && *u.divergedBase == entry.Base:
-		return fmt.Errorf("%w: %w", errDiverged, err)
 	case code == failure.SourceDiverged:
 		// The owner may only have lost unpublished commits or staged pages, which the spool has.
-		u.divergedBase = &entry.Base
-		u.updateStatus(func() { u.isConnected = false })
+		if connectErr := u.connect(ctx); connectErr != nil {
+			return connectErr
+		}
+		// After a second failure with one feed, that feed has had every entry.
+		previous := u.divergence
+		if u.divergence = (divergence{entry.End, u.feed}); u.divergence == previous {
+			return fmt.Errorf("%w: %w", errDiverged, err)
+		}
 		return u.deliverSpool(ctx)
 	case isCopying && (code == failure.NotFound || entry.Kind == spool.Resync):
 		// The node has lost the staged pages, or may have created the tenant.
@@ -142,18 +153,28 @@ func (u *uploader) register(ctx context.Context) error {
 	registration := sourceapi.Registration{
 		Agent: u.agent.identity.Agent, Host: u.agent.host, Path: u.path, PageSize: stored.PageSize, Tenant: stored.Session.Tenant,
 	}
-	if !stored.Session.IsCopying() {
+	if !stored.Session.IsCopying() && !u.needsNewEpoch {
 		registration.Epoch = stored.Session.Epoch
 	}
+	if registration == u.fencedRegistration {
+		return u.fencedError
+	}
+	// The owner would take this agent's own heartbeats for those of another one.
+	u.updateStatus(func() { u.isConnected = false })
 	state, err := u.agent.cluster.callForState(ctx, callTimeout, func(ctx context.Context, node Node) (sourceapi.State, error) {
 		return node.RegisterSource(ctx, u.name, registration)
 	})
+	if failure.CodeOf(err) == failure.SourceFenced {
+		u.fencedRegistration, u.fencedError = registration, err
+	}
 	if err != nil {
 		return err
 	} else if state.Cutover.Step == sourceapi.StepDone {
+		u.updateStatus(func() { u.binding.Session = state.Session }) // Heartbeats watch the tenant.
 		return errCutOver
 	}
-	u.updateStatus(func() { u.isConnected, u.hasRegistered, u.backupTxid = false, true, 0 })
+	u.needsNewEpoch, u.feed = false, state.Feed
+	u.updateStatus(func() { u.hasRegistered, u.backupTxid = true, 0 })
 	return u.acceptState(state, u.delivered)
 }
 
@@ -189,6 +210,7 @@ func (u *uploader) connect(ctx context.Context) error {
 			err = u.updateBinding(func(next *binding) { next.TxidOffset = u.base.Txid - found.Txid })
 		}
 	}
+	u.needsNewEpoch = errors.Is(err, errDiverged) && !errors.Is(err, spool.ErrDamaged)
 	if err == nil {
 		u.updateStatus(func() {
 			u.isConnected, u.delivered = true, position
@@ -235,7 +257,9 @@ func (u *uploader) sendEntries(ctx context.Context, entries []spool.Entry) (coun
 		count++
 	}
 	if first.Kind != spool.StateOnly {
-		err = u.agent.cluster.call(ctx, callTimeout, func(ctx context.Context, node Node) error { return node.StagePages(ctx, staged) })
+		err = u.agent.cluster.upload(ctx, countPatchBytes(entries[:count]), func(timeout time.Duration) error {
+			return u.agent.cluster.call(ctx, timeout, func(ctx context.Context, node Node) error { return node.StagePages(ctx, staged) })
+		})
 	}
 	if err == nil {
 		u.updateStatus(func() { u.delivered = entries[count-1].End })
@@ -244,6 +268,9 @@ func (u *uploader) sendEntries(ctx context.Context, entries []spool.Entry) (coun
 }
 
 func (u *uploader) sendBatch(ctx context.Context, entries []spool.Entry) (count int, _ error) {
+	if err := u.storeClockCorrection(); err != nil {
+		return 0, err
+	}
 	first, stored := entries[0], u.getBinding()
 	batch, expected := sourceapi.Batch{Session: stored.Session, Base: u.convertBase(first.Base)}, first.State.Base
 	for ; count < len(entries); count++ {
@@ -253,8 +280,9 @@ func (u *uploader) sendBatch(ctx context.Context, entries []spool.Entry) (count 
 		} else if count > 0 && (entry.Kind != spool.Commit || entry.FollowsStaged || first.Kind == spool.Resync) {
 			break
 		}
+		notBefore, notAfter := stored.Correction.widenInterval(entry)
 		batch.Transactions = append(batch.Transactions, sourceapi.Transaction{
-			PageCount: entry.State.HashCount, Checksum: entry.State.HashSum, NotBefore: min(entry.NotBefore, entry.NotAfter), NotAfter: entry.NotAfter,
+			PageCount: entry.State.HashCount, Checksum: entry.State.HashSum, NotBefore: notBefore, NotAfter: notAfter,
 			IsStaged: entry.FollowsStaged, IsResync: entry.Kind == spool.Resync, Pages: entry.Pages,
 		})
 		expected = entry.State.Base
@@ -262,12 +290,16 @@ func (u *uploader) sendBatch(ctx context.Context, entries []spool.Entry) (count 
 	if first.Kind == spool.Resync && first.NotAfter > stored.Unreported.Verified.Time {
 		batch.Transactions[0].Verified = stored.Unreported.Verified
 	}
-	timeout := callTimeout
+	var commitTimeout time.Duration
 	if first.FollowsStaged || first.Kind == spool.Resync {
-		timeout += time.Duration(int64(first.State.HashCount)*int64(stored.PageSize)/minStagedBytesPerSecond) * time.Second
+		commitTimeout = time.Duration(int64(first.State.HashCount)*int64(stored.PageSize)/minStagedBytesPerSecond) * time.Second
 	}
-	state, err := u.agent.cluster.callForState(ctx, timeout, func(ctx context.Context, node Node) (sourceapi.State, error) {
-		return node.SendBatch(ctx, batch)
+	var state sourceapi.State
+	err := u.agent.cluster.upload(ctx, countPatchBytes(entries[:count]), func(timeout time.Duration) (err error) {
+		state, err = u.agent.cluster.callForState(ctx, timeout+commitTimeout, func(ctx context.Context, node Node) (sourceapi.State, error) {
+			return node.SendBatch(ctx, batch)
+		})
+		return err
 	})
 	if err != nil {
 		return 0, err
@@ -276,7 +308,6 @@ func (u *uploader) sendBatch(ctx context.Context, entries []spool.Entry) (count 
 	if actual, expected := sourceapi.GetBase(state.Position), u.convertBase(expected); actual != expected {
 		return 0, failure.Errorf(failure.SourceDiverged, "the tenant is at txid %d after a batch that ends at %d", actual.Txid, expected.Txid)
 	}
-	u.divergedBase = nil
 	if first.Kind == spool.Resync && first.NotAfter >= stored.Unreported.FoundTime {
 		if err = u.updateBinding(func(next *binding) {
 			if next.Unreported == stored.Unreported {
@@ -287,6 +318,15 @@ func (u *uploader) sendBatch(ctx context.Context, entries []spool.Entry) (count 
 		}
 	}
 	return count, u.acceptState(state, entries[count-1].End)
+}
+
+func countPatchBytes(entries []spool.Entry) (byteCount int64) {
+	for _, entry := range entries {
+		for _, page := range entry.Pages {
+			byteCount += int64(len(page.Data))
+		}
+	}
+	return byteCount
 }
 
 // waitForDelivery returns once the tenant has txid of the spool.

@@ -753,6 +753,7 @@ components:
         shared: {type: boolean, description: True while the fork reads its source's objects and stores only its changes.}
         source: {$ref: "#/components/schemas/Source"}
         uncaptured: {type: array, items: {$ref: "#/components/schemas/Range"}, description: "The periods whose commits the agent missed, with the txids before and after each."}
+        uncertain: {type: array, items: {$ref: "#/components/schemas/Range"}, description: "The periods whose commits have a txid but no exact time, because the agent was stopped or delayed, or its clock wrong."}
     Source:
       type: object
       description: The file that a read-only tenant follows.

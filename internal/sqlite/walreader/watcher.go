@@ -109,7 +109,7 @@ func NewWatcher() (*Watcher, error) {
 	return watcher, err
 }
 
-// Run delivers events until Close, or until a watched directory is removed or renamed.
+// Run delivers events until Close, or until they cannot be read.
 func (w *Watcher) Run() error {
 	var err error
 	_ = w.connection.Read(func(uintptr) bool { // It fails only after Close.
@@ -123,7 +123,7 @@ func (w *Watcher) Run() error {
 func (w *Watcher) Close() error { return w.file.Close() }
 
 // WatchListing calls onChange with the name of each file that appears in directory, or gets a WAL while it has no
-// Reader, and with "" if events were lost. onChange must not block.
+// Reader, and with "" if events were lost or the directory is gone. onChange must not block. It replaces the last call.
 func (w *Watcher) WatchListing(directory string, onChange func(name string)) (err error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -338,7 +338,7 @@ func (w *Watcher) markWriteUnexplained(target *subscription) {
 
 func (w *Watcher) deliverDirectoryLoss(watch int32) {
 	if watch == w.listedWatch {
-		w.err = errors.New("the directory of the databases was removed, renamed or unmounted")
+		w.onListingChange("")
 	}
 	for entry, target := range w.byName {
 		if entry.watch == watch {

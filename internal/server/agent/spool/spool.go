@@ -12,7 +12,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/sourceapi"
@@ -32,15 +31,6 @@ const (
 // ErrDamaged means that entries are unreadable, as after a power failure.
 var ErrDamaged = errors.New("the spool is damaged")
 
-// Budget bounds the total size of several spools.
-type Budget struct {
-	LimitBytes int64
-	usedBytes  atomic.Int64
-}
-
-// GetUsedBytes returns the size of all segments.
-func (b *Budget) GetUsedBytes() int64 { return b.usedBytes.Load() }
-
 // Position is a boundary between entries. The zero value precedes them all.
 type Position struct {
 	Segment uint64
@@ -58,7 +48,14 @@ type segment struct {
 	// size ends the last whole transaction, whose txid is lastTxid.
 	size     int64
 	lastTxid chain.Txid
-	isSynced bool
+	// endsInResync is set if a later segment has the commit of pages that are staged by its end.
+	endsInResync bool
+	isSynced     bool
+}
+
+func (s *segment) setLastState(state State) {
+	// A node keeps the pages of an initial copy through its restarts.
+	s.lastTxid, s.endsInResync = state.Base.Txid, state.IsStaging && state.Base != sourceapi.Base{}
 }
 
 // Spool is a queue of entries with one writer and one reader, which may be different goroutines.
@@ -70,6 +67,8 @@ type Spool struct {
 
 	mutex    sync.Mutex
 	segments []*segment
+	// usedBytes is the size of the segments.
+	usedBytes int64
 	// state is that of the last entry, and flushedState that of the last one in a segment.
 	state, flushedState State
 	// buffer follows the last segment and partBytes of Part entries. hasOpenParts is set until their Commit.
@@ -90,6 +89,7 @@ func Open(files vfs.FS, directory string, budget *Budget) (*Spool, error) {
 	if err != nil {
 		return nil, err
 	}
+	budget.spoolCount.Add(1)
 	names = slices.DeleteFunc(names, func(entry fs.DirEntry) bool { return !IsSegmentName(entry.Name()) })
 	for index, name := range names {
 		number, _ := parseSegmentName(name.Name())
@@ -117,11 +117,12 @@ func (s *Spool) loadSegment(number uint64, isLast bool) error {
 			return err
 		}
 		if isEmpty && len(s.segments) > 0 {
-			s.getLast().lastTxid = entries[0].State.Base.Txid
+			s.getLast().setLastState(entries[0].State)
 		}
 		for _, entry := range entries {
 			if position, isEmpty = entry.End, false; entry.Kind != Part {
-				loaded.size, loaded.lastTxid, s.state = entry.End.Offset, entry.State.Base.Txid, entry.State
+				loaded.size, s.state = entry.End.Offset, entry.State
+				loaded.setLastState(entry.State)
 			}
 		}
 		if !isLast && position.Offset < info.Size() {
@@ -134,7 +135,7 @@ func (s *Spool) loadSegment(number uint64, isLast bool) error {
 		return s.files.Remove(s.getPath(number))
 	}
 	s.segments = append(s.segments, loaded)
-	s.budget.usedBytes.Add(loaded.size)
+	s.addUsedBytes(loaded.size)
 	return s.truncateLast()
 }
 
@@ -142,9 +143,8 @@ func (s *Spool) loadSegment(number uint64, isLast bool) error {
 func (s *Spool) Close() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, closed := range s.segments {
-		s.budget.usedBytes.Add(-closed.size)
-	}
+	s.addUsedBytes(-s.usedBytes)
+	s.budget.spoolCount.Add(-1)
 	s.segments = nil
 }
 
@@ -186,6 +186,23 @@ func (s *Spool) GetState() (_ State, isPresent bool) {
 	return s.state, len(s.segments) > 0
 }
 
+// GetFlushedState returns the State with which the spool would open after the end of the process.
+func (s *Spool) GetFlushedState() State {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.flushedState
+}
+
+// GetEnd returns the position after the last entry, which may be buffered.
+func (s *Spool) GetEnd() Position {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.segments) == 0 {
+		return Position{}
+	}
+	return Position{s.getLast().number, s.getLast().size + s.partBytes + int64(len(s.buffer))}
+}
+
 // Reset replaces every entry by state.
 func (s *Spool) Reset(state State) error {
 	s.mutex.Lock()
@@ -204,7 +221,7 @@ func (s *Spool) removeFirst() error {
 	if err := s.files.Remove(s.getPath(s.segments[0].number)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	s.budget.usedBytes.Add(-s.segments[0].size)
+	s.addUsedBytes(-s.segments[0].size)
 	s.segments = s.segments[1:]
 	return nil
 }
@@ -213,7 +230,8 @@ func (s *Spool) removeFirst() error {
 func (s *Spool) describeNextSegment() (*segment, []byte) {
 	state := s.flushedState
 	content := appendEntry(chain.AppendChecksum(segmentFormat.EncodeHeader()), Entry{Header: Header{Base: state.Base, State: state}})
-	next := &segment{number: 1, size: int64(len(content)), lastTxid: state.Base.Txid}
+	next := &segment{number: 1, size: int64(len(content))}
+	next.setLastState(state)
 	if len(s.segments) > 0 {
 		next.number = s.getLast().number + 1
 	}
@@ -226,7 +244,7 @@ func (s *Spool) addSegment() error {
 		return err
 	}
 	s.segments, s.isDirectorySynced = append(s.segments, added), false
-	s.budget.usedBytes.Add(added.size)
+	s.addUsedBytes(added.size)
 	return nil
 }
 
@@ -245,7 +263,7 @@ func (s *Spool) emptyOnlySegment() error {
 		return err
 	}
 	s.segments, s.isDirectorySynced = []*segment{next}, false
-	s.budget.usedBytes.Add(next.size - former.size)
+	s.addUsedBytes(next.size - former.size)
 	return s.truncateLast()
 }
 
@@ -291,8 +309,9 @@ func (s *Spool) Flush() (hasAdded bool, _ error) {
 	if s.partBytes, s.buffer = s.partBytes+int64(len(s.buffer)), s.buffer[:0]; s.hasOpenParts {
 		return false, nil
 	}
-	s.budget.usedBytes.Add(s.partBytes)
-	last.size, last.lastTxid, last.isSynced, s.partBytes = last.size+s.partBytes, s.state.Base.Txid, false, 0
+	s.addUsedBytes(s.partBytes)
+	last.size, last.isSynced, s.partBytes = last.size+s.partBytes, false, 0
+	last.setLastState(s.state)
 	if s.flushedState = s.state; last.size < segmentBytes {
 		return true, nil
 	}
@@ -342,14 +361,6 @@ func (s *Spool) Sync() error {
 	return nil
 }
 
-// IsFull reports whether the Budget is used up. A spool that holds nothing unpublished is never full,
-// so that one database's backlog does not stop the others.
-func (s *Spool) IsFull() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return !s.isPublished && s.budget.usedBytes.Load() >= s.budget.LimitBytes
-}
-
 // IsPublished reports whether Release has covered every entry.
 func (s *Spool) IsPublished() bool {
 	s.mutex.Lock()
@@ -379,6 +390,9 @@ func (s *Spool) FindSegment(txid chain.Txid) Position {
 		if candidate.lastTxid >= txid {
 			return Position{Segment: candidate.number}
 		}
+	}
+	if len(s.segments) == 0 {
+		return Position{}
 	}
 	return Position{Segment: s.getLast().number}
 }
@@ -435,6 +449,7 @@ func (s *Spool) readEntries(position Position, size int64) (entries []Entry, _ e
 }
 
 // Release removes the segments that are delivered through position, and published through txid.
+// The pages of a resync stay until its commit is published too, while there is room: a change of owner loses them.
 // Only the reader calls it. It returns position, or an equivalent one.
 func (s *Spool) Release(position Position, txid chain.Txid) (Position, error) {
 	s.mutex.Lock()
@@ -442,7 +457,17 @@ func (s *Spool) Release(position Position, txid chain.Txid) (Position, error) {
 	isCovered := func(candidate *segment) bool {
 		return candidate.lastTxid <= txid && !position.IsBefore(Position{candidate.number, candidate.size})
 	}
-	for len(s.segments) > 1 && isCovered(s.segments[0]) {
+	releasedCount, coveredCount := 0, 0
+	for ; coveredCount < len(s.segments) && isCovered(s.segments[coveredCount]); coveredCount++ {
+		if !s.segments[coveredCount].endsInResync {
+			releasedCount = coveredCount + 1
+		}
+	}
+	if releasedCount < coveredCount && (s.hasFailedFlush || !s.mayRetainStagedPages()) {
+		releasedCount = coveredCount
+	}
+	isLastReleased := releasedCount == len(s.segments)
+	for range min(releasedCount, len(s.segments)-1) {
 		if err := s.removeFirst(); err != nil {
 			return position, err
 		}
@@ -450,7 +475,7 @@ func (s *Spool) Release(position Position, txid chain.Txid) (Position, error) {
 	if !isCovered(s.getLast()) || s.hasOpenParts || s.partBytes > 0 || len(s.buffer) > 0 && !s.hasFailedFlush {
 		return position, nil
 	}
-	if s.isPublished = len(s.buffer) == 0; s.getLast().size <= idleSegmentBytes {
+	if s.isPublished = len(s.buffer) == 0; !isLastReleased || s.getLast().size <= idleSegmentBytes {
 		return position, nil
 	}
 	err := s.addSegment()
