@@ -57,11 +57,13 @@ func (s *Service) FindTenants(
 		return adminapi.TenantList{}, err
 	}
 	nodes := s.Members.ListActiveNodes()
-	if q.Node != "" && !slices.Contains(nodes, q.Node) {
+	switch {
+	case q.Node == "":
+	case !slices.Contains(nodes, q.Node):
 		return adminapi.TenantList{}, failure.Errorf(failure.NotFound, "node %.64q is not registered, or is removed", q.Node)
-	} else if q.Node != "" && s.Members.IsKnownAbsent(q.Node) {
+	case s.Members.IsKnownAbsent(q.Node):
 		return s.readAbsentNodePage(ctx, q.Node), ctx.Err()
-	} else if q.Node != "" {
+	default:
 		nodes = []string{q.Node}
 	}
 	return s.readPage(ctx, q, nodes, after, limit), ctx.Err()
