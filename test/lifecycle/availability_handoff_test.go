@@ -193,10 +193,10 @@ func TestTargetCommitsAMoveWhoseSourceHasLostTheStore(t *testing.T) {
 					f.refuseUploads(catalog.ManifestKey(f.id))
 				}
 				var unblock func()
-				wait := f.moveWithFault(f.Machines[1], catalog.ManifestKey(f.id)+".0", func() {
+				wait := f.moveWithTrigger(f.Machines[1], f.runAfterPutResponse(catalog.ManifestKey(f.id)+".0", firstWrite == "applied", func(*cluster.Machine) {
 					unblock = f.owner.BlockStore()
 					f.endOutage()
-				})
+				}))
 				require.Equal(f.t, f.Machines[1].ID, f.readManifest().Owner.Stream.Node)
 				require.NoError(f.t, f.executeThroughEveryNode("INSERT INTO items VALUES (1)"))
 				unblock()

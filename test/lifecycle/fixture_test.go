@@ -84,6 +84,8 @@ type fixture struct {
 	hook         atomic.Pointer[storeHook]
 	fileHook     atomic.Pointer[fileHook]
 	responseHook atomic.Pointer[responseHook]
+	// putHook is that of runAfterPutResponse.
+	putHook atomic.Pointer[responseHook]
 	// hasDamagedPage is set once createUnrecoverablePoint has damaged the files of owner.
 	hasDamagedPage bool
 }
@@ -111,8 +113,10 @@ func runWithOptions(t *testing.T, options cluster.Options, runSteps func(*fixtur
 				return nil
 			},
 			AfterStoreResponse: func(machine *cluster.Machine, method, key string, status int) {
-				if hook := f.responseHook.Load(); hook != nil {
-					(*hook)(machine, method, key, status)
+				for _, slot := range []*atomic.Pointer[responseHook]{&f.putHook, &f.responseHook} {
+					if hook := slot.Load(); hook != nil {
+						(*hook)(machine, method, key, status)
+					}
 				}
 			},
 			AfterStoreRequest: func(machine *cluster.Machine, method, key string) {
@@ -305,9 +309,14 @@ func (f *fixture) refuseUploads(parts ...string) {
 
 // runAfterPut calls action once, after the next successful PUT of a key that ends with suffix and before its sender learns the result.
 func (f *fixture) runAfterPut(suffix string, action func(*cluster.Machine)) (hasRun *atomic.Bool) {
+	return f.runAfterPutResponse(suffix, true, action)
+}
+
+// runAfterPutResponse is runAfterPut for a successful PUT, or for a refused one if isSuccess is false.
+func (f *fixture) runAfterPutResponse(suffix string, isSuccess bool, action func(*cluster.Machine)) (hasRun *atomic.Bool) {
 	hasRun = new(atomic.Bool)
-	f.responseHook.Store(new(responseHook(func(machine *cluster.Machine, method, key string, status int) {
-		if method == "PUT" && status == http.StatusOK && strings.HasSuffix(key, suffix) && hasRun.CompareAndSwap(false, true) {
+	f.putHook.Store(new(responseHook(func(machine *cluster.Machine, method, key string, status int) {
+		if method == "PUT" && (status == http.StatusOK) == isSuccess && strings.HasSuffix(key, suffix) && hasRun.CompareAndSwap(false, true) {
 			action(machine)
 		}
 	})))
