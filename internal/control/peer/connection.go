@@ -16,6 +16,8 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 )
 
+const maxErrorBytes = 1 << 20
+
 const (
 	connectionPath  = PathPrefix + "connection"
 	upgradeProtocol = "bilberry-replication"
@@ -76,7 +78,7 @@ func exchangeRequest(connection net.Conn, request *http.Request) (*http.Response
 		return nil, err
 	}
 	// Reading the body now keeps it under the caller's cancellation.
-	body, err := io.ReadAll(io.LimitReader(response.Body, maxRequestBytes))
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
 	response.Body = connectionBody{bytes.NewReader(body), connection}
 	return response, err
 }

@@ -11,9 +11,12 @@ import (
 	"bilberry.dev/bilberry/internal/base/delivery"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/progress"
+	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
-const maxRequestBytes = 1 << 20
+// maxRequestBytes admits any stored record in base64, because a request may carry a manifest or a part of a stream's index.
+// Server reads a body only from a caller that has presented the cluster's secret.
+const maxRequestBytes = objectstore.MaxObjectSize / 2 * 3
 
 // Method is the name and the types of a call. They are sent as JSON, unless Response has a binary encoding.
 type Method[Request, Response any] string
