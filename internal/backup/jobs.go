@@ -157,9 +157,10 @@ func (t *Tenant) connectRepairWorkers() {
 func (w *workers) defineJobs() []scheduler.Job {
 	const metadata, segment, database = scheduler.CostMetadata, scheduler.CostSegment, scheduler.CostDatabase
 	define, locks := scheduler.NewJob, w.locks
+	compactTail := define("compact tail", segment, nil, w.compactor.FindBatchTime, w.compactor.CompactNextBatch)
 	return []scheduler.Job{
 		jobResolveSwap:     define("resolve manifest swap", metadata, nil, w.committer.FindResolveTime, w.committer.ResolveSwap),
-		jobCompactTail:     define("compact tail", segment, nil, w.compactor.FindBatchTime, w.compactor.CompactNextBatch),
+		jobCompactTail:     compactTail.WithInputSize(w.compactor.MeasureBatchBytes),
 		jobReleaseLog:      define("release log", segment, nil, w.releaser.FindReleaseTime, w.releaser.ReleaseLog),
 		jobMerge:           define("merge segments", segment, locks.rewrite, w.compactor.FindMergeTime, w.compactor.MergeNextSegments),
 		jobRollover:        define("start generation", metadata, nil, w.snapshotter.FindRolloverTime, w.snapshotter.RollOver),

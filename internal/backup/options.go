@@ -98,6 +98,8 @@ type Options struct {
 	CompactionBytes int64
 	// MaxLogBytes is the limit of the node's log. If it is zero, no small tail waits longer than CompactionInterval.
 	MaxLogBytes int64
+	// MeasureLogBytes, if set, returns the size of a tenant's records in that log. Small tails are then compacted more at a time.
+	MeasureLogBytes func(chain.TenantID) int64
 	// Workers is the number of cores for background jobs. The default is a quarter of all, from 1 to 8.
 	Workers int
 	// BytesPerSecond limits the store traffic of background jobs. The default is no limit.
@@ -151,6 +153,7 @@ func (o Options) buildCompactionSettings() compaction.Settings {
 		),
 		MaxDeferredLogBytes: uint64(o.MaxLogBytes / deferredLogDivisor),
 		IdlePeriod:          max(o.Retention/idlePeriodDivisor, 2*o.CompactionInterval),
+		MeasureLogBytes:     o.MeasureLogBytes,
 	}
 }
 

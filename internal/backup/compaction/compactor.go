@@ -30,6 +30,8 @@ type Settings struct {
 	MaxDeferredLogBytes uint64
 	// IdlePeriod is the time without commits after which all segments go to TopLevel.
 	IdlePeriod time.Duration
+	// MeasureLogBytes, if not nil, returns the size of a tenant's records in the node's log.
+	MeasureLogBytes func(chain.TenantID) int64
 }
 
 // Compactor writes and commits one tenant's segments. It has no state, so a copy may use another Log.
@@ -87,6 +89,14 @@ func (c *Compactor) FindBatchTime(m *manifest.Manifest, lastRun chain.Time) chai
 		oldest = lastRun
 	}
 	return max(oldest.Add(c.spreadPeriod(c.Settings.Interval)), c.findSmallTailTime(byteCount, lastRun))
+}
+
+// MeasureBatchBytes estimates the uncompressed input of CompactNextBatch. Pieces are compressed, so only the log tells that.
+func (c *Compactor) MeasureBatchBytes() int64 {
+	if c.Settings.MeasureLogBytes == nil || !HoldsTxid(c.Log, c.Committer.Manifest().Compacted.Txid+1) {
+		return maxBatchBytes
+	}
+	return c.Settings.MeasureLogBytes(c.Tenant.ID)
 }
 
 // CompactNextBatch writes one level-1 segment, so a tenant with a backlog returns to the end of the queue.

@@ -28,6 +28,8 @@ type Kind int
 type Job struct {
 	name string
 	cost Cost
+	// measureInputBytes is nil unless WithInputSize has set it.
+	measureInputBytes func() int64
 	// Lock is held during Run.
 	Lock Lock
 	// FindDueTime does no I/O. lastRun is the start of the last successful run, or the time of NewPlanner.
@@ -40,6 +42,12 @@ func NewJob(
 	name string, cost Cost, lock Lock, findDueTime func(*manifest.Manifest, chain.Time) chain.Time, run func(context.Context) error,
 ) Job {
 	return Job{name: name, cost: cost, Lock: lock, FindDueTime: findDueTime, Run: run}
+}
+
+// WithInputSize returns j with a share of its queue that follows measureBytes, which does no I/O.
+func (j Job) WithInputSize(measureBytes func() int64) Job {
+	j.measureInputBytes = measureBytes
+	return j
 }
 
 // PlannerOptions configures a Planner.
@@ -232,7 +240,7 @@ func (p *Planner) submitJob(kind Kind, job Job) {
 	}
 	m := p.options.GetManifest()
 	queue := p.options.Pool.selectQueue(&job, int64(m.Compacted.PageCount)*int64(m.PageSize))
-	queue.Submit(func() {
+	queue.Submit(job.measureInputBytes, func() {
 		p.options.Pool.runner.Load().RunJob(p.options.Tasks.Context(), job.name, func() {
 			// An explicit request may have done the work while the job was queued.
 			if p.findDueTime(kind, job) <= p.options.Clock.Now() {

@@ -22,7 +22,7 @@ const (
 const (
 	metadataConcurrency = 16
 	minDataConcurrency  = 2
-	// MaxDataConcurrency is the most data jobs of one kind that run at once for small databases.
+	// MaxDataConcurrency is the most data jobs of one kind that run at once for small databases, each of fullWeight.
 	MaxDataConcurrency = 4
 	// largeDatabaseBytes is the size from which CostDatabase jobs use a separate
 	// queue, so that they do not delay the jobs of small databases.

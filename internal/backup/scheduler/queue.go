@@ -8,43 +8,61 @@ package scheduler
 
 import "sync"
 
-// Queue runs jobs in submission order with bounded concurrency. An empty Queue has no goroutine.
+const (
+	// fullWeight is the weight of a job whose input has fullInputBytes or more, or an unknown size.
+	fullWeight     = 16
+	fullInputBytes = 32 << 20
+)
+
+// Queue runs jobs in submission order with bounded total weight. An empty Queue has no goroutine.
 type Queue struct {
 	mutex        sync.Mutex
-	concurrency  int
+	freeWeight   int64
 	runningCount int
-	waiting      []func()
+	waiting      []queuedJob
 }
 
-// NewQueue returns a Queue that runs at most concurrency jobs at once.
-func NewQueue(concurrency int) *Queue { return &Queue{concurrency: concurrency} }
+type queuedJob struct {
+	measureInputBytes func() int64
+	run               func()
+}
 
-// Submit adds job without blocking.
-func (q *Queue) Submit(job func()) {
+func (j queuedJob) computeWeight() int64 {
+	if j.measureInputBytes == nil {
+		return fullWeight
+	}
+	return min(max(j.measureInputBytes()-1, 0)/(fullInputBytes/fullWeight)+1, fullWeight)
+}
+
+// NewQueue returns a Queue that runs at most concurrency jobs of fullWeight at once.
+func NewQueue(concurrency int) *Queue { return &Queue{freeWeight: int64(concurrency) * fullWeight} }
+
+// Submit adds run without blocking. Unless measureInputBytes is nil, its result at the job's start sets the job's weight:
+// the time of a small job is that of its round trips, so more of them must run at once. It must not call the Queue.
+func (q *Queue) Submit(measureInputBytes func() int64, run func()) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.runningCount == q.concurrency {
-		q.waiting = append(q.waiting, job)
-		return
-	}
-	q.runningCount++
-	go func() {
-		for ; job != nil; job = q.takeNextJob() {
-			job()
+	q.waiting = append(q.waiting, queuedJob{measureInputBytes, run})
+	q.startJobsLocked()
+}
+
+func (q *Queue) startJobsLocked() {
+	for len(q.waiting) > 0 && q.freeWeight > 0 {
+		job := q.waiting[0]
+		weight := job.computeWeight()
+		if weight > q.freeWeight {
+			return
 		}
-	}()
-}
-
-func (q *Queue) takeNextJob() func() {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if len(q.waiting) == 0 {
-		q.runningCount--
-		return nil
+		q.waiting[0], q.waiting = queuedJob{}, q.waiting[1:]
+		q.freeWeight, q.runningCount = q.freeWeight-weight, q.runningCount+1
+		go func() {
+			job.run()
+			q.mutex.Lock()
+			defer q.mutex.Unlock()
+			q.freeWeight, q.runningCount = q.freeWeight+weight, q.runningCount-1
+			q.startJobsLocked()
+		}()
 	}
-	job := q.waiting[0]
-	q.waiting[0], q.waiting = nil, q.waiting[1:]
-	return job
 }
 
 // CountJobs returns the numbers of running and waiting jobs.

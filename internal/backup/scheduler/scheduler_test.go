@@ -20,7 +20,7 @@ func TestQueueBoundsConcurrencyAndKeepsOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		queue, completed := scheduler.NewQueue(1), make(chan int)
 		for index := range 5 {
-			queue.Submit(func() { completed <- index })
+			queue.Submit(nil, func() { completed <- index })
 		}
 		for expected := range 5 {
 			synctest.Wait()

@@ -103,6 +103,16 @@ func (l *Log) OpenTenant(tenant chain.TenantID) *TenantLog {
 	return l.tenants[tenant]
 }
 
+// MeasureTenant returns TenantLog.Size, or zero for a tenant that is not open.
+func (l *Log) MeasureTenant(tenant chain.TenantID) int64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if found := l.tenants[tenant]; found != nil {
+		return found.Size()
+	}
+	return 0
+}
+
 // RemoveTenant releases all records of tenant.
 func (l *Log) RemoveTenant(tenant chain.TenantID) {
 	l.mutex.Lock()

@@ -156,6 +156,7 @@ func (n *node) newBackupOptions(current *runningEpoch) backup.Options {
 		NeedsLossAudit:     n.rebuilder.NewAuditFilter(&current.Epoch),
 		CompactionInterval: n.config.CompactionInterval,
 		MaxLogBytes:        n.config.MaxLogBytes,
+		MeasureLogBytes:    current.log.MeasureTenant,
 		Workers:            n.config.BackgroundWorkers,
 		BytesPerSecond:     n.config.BackgroundBandwidth,
 		OnVerification:     n.verifications.Record,
