@@ -151,7 +151,7 @@ func (w *Writes) computeDiskUtilization(sample *spaceSample) float64 {
 	return 1 - (1-throttleThreshold)*float64(sample.diskFreeBytes-reserve)/float64(reserve)
 }
 
-// AdmitDeletion admits a deletion whatever the utilization, until the tenant's log reaches logLimit. The first
+// AdmitDeletion admits a deletion up to getLogCeiling, until the tenant's log reaches logLimit. The first
 // deletion after an admitted write sets that limit: a trigger could otherwise log without bound.
 func (w *Writes) AdmitDeletion(ctx context.Context, tenantBytes int64, logLimit *atomic.Int64) error {
 	sample := w.latest.Load()
@@ -164,7 +164,7 @@ func (w *Writes) AdmitDeletion(ctx context.Context, tenantBytes int64, logLimit 
 		spaceBytes = min(spaceBytes, w.config.MinFreeDiskBytes)
 	}
 	if logLimit.CompareAndSwap(0, tenantBytes+spaceBytes/deletionLogDivisor) || tenantBytes < logLimit.Load() {
-		return nil
+		return w.CheckLogCeiling()
 	}
 	return w.AdmitWrite(ctx, tenantBytes)
 }

@@ -47,6 +47,9 @@ func (t *Tenant) checkWritable() error {
 
 // admitCommit is engine.Options.AdmitCommit. The transaction may have begun under other limits.
 func (t *Tenant) admitCommit(previousBytes, nextBytes int64, isDeletion bool) (release func(), _ error) {
+	if err := t.host.writes.CheckLogCeiling(); err != nil {
+		return nil, err
+	}
 	t.commitLock.Lock()
 	m := t.getBackup().Manifest()
 	err := m.Limits.CheckGrowth(t.name, previousBytes, nextBytes, isDeletion)

@@ -55,7 +55,10 @@ func (t *Tenant) newEngineOptions() engine.Options {
 		WritesSummaries:            t.host.isUpgraded,
 		AdmitCommit:                t.admitCommit,
 		OnCommit:                   func(rowCount int64) { t.usage.CountCommits(1, rowCount) },
-		AdmitLargeCommit: func(sizeBytes int64) (func(), error) {
+		AdmitLargeCommit: func(sizeBytes int64, isDeletion bool) (func(), error) {
+			if isDeletion {
+				return t.host.writes.AdmitLargeDeletion(t.log, sizeBytes)
+			}
 			return t.host.writes.AdmitLargeCommit(t.log, sizeBytes)
 		},
 		Limits: engine.Limits{

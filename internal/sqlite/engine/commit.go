@@ -151,10 +151,10 @@ func (f *mainFile) CommitPhaseTwo() error {
 
 func (f *mainFile) admitLargeCommit() (release func(), err error) {
 	admit, sizeBytes := f.database.options.AdmitLargeCommit, min(len(f.writtenPages), int(f.pageCount))*f.pageSize
-	if admit == nil || f.isDeleting || sizeBytes <= maxShortCommitBytes {
+	if admit == nil || sizeBytes <= maxShortCommitBytes {
 		return func() {}, nil
 	}
-	return admit(int64(sizeBytes))
+	return admit(int64(sizeBytes), f.isDeleting)
 }
 
 // scheduleCommit makes a large commit run in a slot, because encoding its pages is a third of its transaction's work.

@@ -74,8 +74,8 @@ type Options struct {
 	Gate Gate
 	// CheckClock, if not nil, is called between the start of a request and its first commit. An error refuses the statement.
 	CheckClock func(context.Context) error
-	// AdmitLargeCommit, if not nil, may roll back a large transaction that has done more than delete. release follows its commit.
-	AdmitLargeCommit func(sizeBytes int64) (release func(), err error)
+	// AdmitLargeCommit, if not nil, may roll back a large transaction. release follows its commit.
+	AdmitLargeCommit func(sizeBytes int64, isDeletion bool) (release func(), err error)
 	// OnCommit, if not nil, follows each commit. rowCount has the rows that WritesSummaries counts.
 	OnCommit func(rowCount int64)
 	// AdmitCommit, if not nil, may roll back any transaction. It gets the size of the database before and after it.
