@@ -79,6 +79,9 @@ func (c *Copy) IsAbsent() bool {
 	return !c.mayHoldDatabase(c.GetDirectory()) && (c.disk.Collector.holdsLog(c.id) || c.getLog().Size() == 0)
 }
 
+// HasFiles reports whether there may be a database file that is not retired.
+func (c *Copy) HasFiles() bool { return c.mayHoldDatabase(c.GetDirectory()) }
+
 // HasData reports whether there is a database file or a log record, retired or not.
 func (c *Copy) HasData() bool {
 	retired, err := c.listRetired()

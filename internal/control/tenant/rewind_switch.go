@@ -56,9 +56,10 @@ func (r *restoration) findSwitchPageCount() int {
 // hasDamagedRewindBase reports whether the tenant lacks pages that a damaged target of its last switch cannot provide.
 // No copy of that state is intact, and only another switch leaves it.
 func (r *restoration) hasDamagedRewindBase() bool {
-	t := r.tenant
+	t, headTxid := r.tenant, r.tenant.log.Head().Txid
+	_, isAtRewind := t.getBackup().Manifest().FindRewind(headTxid-1, headTxid)
 	return r.options.maySwitch && r.target.isOwnPoint() && len(t.getBackup().Manifest().Rewinds) > 0 &&
-		!t.executor.local.IsHydrated() &&
+		(!t.executor.local.IsHydrated() || isAtRewind && !t.executor.local.HasFiles()) &&
 		(t.executor.hydration.GetDamage() != nil || t.getBackup().Manifest().Protection() == manifest.Unrepairable)
 }
 

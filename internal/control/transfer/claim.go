@@ -6,6 +6,7 @@ import (
 	"log/slog"
 
 	"bilberry.dev/bilberry/internal/backup/restore"
+	"bilberry.dev/bilberry/internal/control/action"
 	"bilberry.dev/bilberry/internal/control/failover"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/format/manifest"
@@ -67,12 +68,26 @@ func (c *Claim) CopyDatabase(ctx context.Context, request failover.ClaimRequest)
 	if result.Kind == lifecycle.BackupDamaged {
 		if request.AcceptsLossOf(previous.Owner) {
 			result = lifecycle.Event{Kind: lifecycle.LossAccepted}
+		} else if c.isOwnInterruptedSwitch() {
+			// As after any switch, the collector keeps the replaced state until the store has it.
+			if err := c.target.files.RetireFiles(); err != nil {
+				return action.ClassifyError(c.describeError(err))
+			}
+			result = lifecycle.Event{Kind: lifecycle.LossAccepted}
 		}
 		err = fmt.Errorf("%w; only node %[2]s may have the database: start it, "+
 			"or if its disk is lost run `bilberry node accept-loss %[2]s --dry-run`",
 			err, previous.Owner.Stream.Node)
 	}
 	return result, c.describeError(err)
+}
+
+// isOwnInterruptedSwitch reports whether this node has committed a switch as the tenant's last txid, and still has files.
+// If those do not lead to that txid, it has stopped before it had the new state, so no other disk is worth waiting for.
+func (c *Claim) isOwnInterruptedSwitch() bool {
+	previous, headTxid := c.previous.Manifest, c.owner.Start.Txid
+	_, isSwitch := previous.FindRewind(headTxid-1, headTxid)
+	return isSwitch && previous.Owner.Stream.Node == c.target.service.Config.NodeID && c.target.files.HasData()
 }
 
 // JoinStream performs lifecycle.JoinStream.
