@@ -6,10 +6,8 @@
 
 **Cause:** Deletions, small transactions and in-place restores were checked only at their start, and the allowance for deletions was one for each tenant.
 
-**Fix:** At 125% of `max_log_bytes` every SQL transaction is rolled back at its commit. Large deletions also count the large commits in progress.
+**Fix:** At 125% of `max_log_bytes` every SQL transaction is rolled back at its commit. Large deletions and in-place restores also count the large commits in progress.
 
 **Cost:** Deletions are refused from that size until the log shrinks. A commit makes one comparison more, and a pass over the tenants only near the limit.
 
-**Open:** In-place restores are still checked only at their start.
-
-**Tests:** `TestOverlappingSmallCommitsAndDeletionsStopAtTheLogCeiling`, and `TestOverlappingInPlaceRestoresStopAtTheLogCeiling` for what is open.
+**Tests:** `TestOverlappingSmallCommitsAndDeletionsStopAtTheLogCeiling` and `TestOverlappingInPlaceRestoresMeetTheLogLimit`.

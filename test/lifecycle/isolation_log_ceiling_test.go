@@ -13,7 +13,6 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/server/client"
-	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 )
 
 func TestOverlappingSmallCommitsAndDeletionsStopAtTheLogCeiling(t *testing.T) {
@@ -62,7 +61,7 @@ func TestOverlappingSmallCommitsAndDeletionsStopAtTheLogCeiling(t *testing.T) {
 	}
 }
 
-func TestOverlappingInPlaceRestoresStopAtTheLogCeiling(t *testing.T) {
+func TestOverlappingInPlaceRestoresMeetTheLogLimit(t *testing.T) {
 	const rowBytes, maxLogBytes = 600_000, 1 << 20
 	options := newSingleNodeOptions(0)
 	options.Settings.MaxLogBytes = maxLogBytes
@@ -86,10 +85,6 @@ func TestOverlappingInPlaceRestoresStopAtTheLogCeiling(t *testing.T) {
 				assert.Equal(f.t, failure.BacklogFull, failure.CodeOf(err), "error: %v", err)
 			}
 		})
-		var violation error
-		if (committedCount.Load()-1)*rowBytes >= maxLogBytes*5/4 {
-			violation = fmt.Errorf("%d restores of %d bytes have committed", committedCount.Load(), rowBytes)
-		}
-		knownbug.ExpectFailure(f.t, "v54", "^[4-6] restores", violation)
+		require.EqualValues(f.t, 2, committedCount.Load(), "the second one fills the log")
 	})
 }

@@ -180,12 +180,18 @@ type restoration struct {
 	// While replacement is not nil, it keeps the database open.
 	replacement *pagestore.Replacement
 	undoTxid    chain.Txid
+	// releaseLogSpace is nil until the transaction is admitted to the log.
+	releaseLogSpace func()
 }
 
 // close releases the write lock and the staged pages.
 func (r *restoration) close() {
 	if r.baseSwitch != nil {
 		r.baseSwitch.space.Release()
+	}
+	if r.releaseLogSpace != nil {
+		r.releaseLogSpace()
+		r.releaseLogSpace = nil
 	}
 	if r.replacement != nil {
 		r.replacement.Close()
@@ -295,6 +301,9 @@ func (r *restoration) preserveState(ctx context.Context) (err error) {
 			return err
 		}
 		undo, err := r.replacement.Begin(ctx)
+		if err == nil {
+			r.releaseLogSpace, err = r.tenant.admitLargeCommit(r.replacement.MeasureWrittenBytes(), r.replacement.IsShrinking())
+		}
 		if err != nil {
 			return err
 		}

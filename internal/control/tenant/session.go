@@ -55,18 +55,21 @@ func (t *Tenant) newEngineOptions() engine.Options {
 		WritesSummaries:            t.host.isUpgraded,
 		AdmitCommit:                t.admitCommit,
 		OnCommit:                   func(rowCount int64) { t.usage.CountCommits(1, rowCount) },
-		AdmitLargeCommit: func(sizeBytes int64, isDeletion bool) (func(), error) {
-			if isDeletion {
-				return t.host.writes.AdmitLargeDeletion(t.log, sizeBytes)
-			}
-			return t.host.writes.AdmitLargeCommit(t.log, sizeBytes)
-		},
+		AdmitLargeCommit:           t.admitLargeCommit,
 		Limits: engine.Limits{
 			QueryTimeout:       settings.QueryTimeout,
 			TransactionTimeout: settings.TransactionTimeout,
 			MemoryBytes:        settings.SQLMemoryLimit,
 		},
 	}
+}
+
+// admitLargeCommit is engine.Options.AdmitLargeCommit. The caller holds the write lock until release.
+func (t *Tenant) admitLargeCommit(sizeBytes int64, isDeletion bool) (release func(), _ error) {
+	if isDeletion {
+		return t.host.writes.AdmitLargeDeletion(t.log, sizeBytes)
+	}
+	return t.host.writes.AdmitLargeCommit(t.log, sizeBytes)
 }
 
 // Export returns the live database at its latest commit, once that is durable.

@@ -120,6 +120,11 @@ func (v *View) readComparedRun(ctx context.Context, other chain.PageSource, run 
 // IsShrinking reports whether the target is smaller than the view. The replacement then counts as a deletion.
 func (r *Replacement) IsShrinking() bool { return r.target.PageCount < r.state.position.PageCount }
 
+// MeasureWrittenBytes returns the size of the pages that Commit writes. It follows Begin.
+func (r *Replacement) MeasureWrittenBytes() int64 {
+	return int64(r.transaction.writeCount) * int64(r.state.store.pageSize)
+}
+
 // ListReplacedPages returns the pages of the view that the target changes or truncates, in any order. It precedes Begin.
 func (r *Replacement) ListReplacedPages() (pages []uint32) {
 	for page := uint32(1); page <= r.state.position.PageCount; page++ {
