@@ -56,6 +56,9 @@ func formatCutover(request adminapi.CutoverRequest, result adminapi.CutoverResul
 func listSourceRows(status adminapi.SourceStatus) (rows [][]string) {
 	if source := status.Source; source != nil {
 		text := fmt.Sprintf("%s %s:%s, last contact %s", source.State, source.Host, source.Path, formatOptionalTime(&source.LastContactAt, ""))
+		if source.FileRemoved {
+			text += "; the file was removed"
+		}
 		if source.CopiedBytes > 0 {
 			text += ", " + formatBytes(source.CopiedBytes) + " received"
 		}

@@ -166,3 +166,16 @@ func TestAgentResumesAFileWhoseCutoverTheClusterHasLost(t *testing.T) {
 	node.isRecovered.Store(true)
 	f.waitForCount(&node.registrationCount, registrationCount+1)
 }
+
+func TestCommandsExplainWhatAFollowedTenantCannotDo(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 1)
+	d := f.createDatabase("shop", stocksqlite.Python, 4096)
+	f.startAgent()
+	d.waitForBackup()
+	d.writer.Close()
+	f.startProcess("restore", d.name, "--output", d.path, "--force").waitForLog("bilberry agent", "rename it")
+	require.NoError(t, os.Remove(d.path))
+	d.waitForStatus(func(status adminapi.TenantStatus) bool { return status.Source.FileRemoved })
+	f.startProcess("tenant", "delete", d.name, "--force").waitForLog("cannot be undeleted")
+}

@@ -54,6 +54,8 @@ func TestFollowedTenantShowsItsSourceAndOffersNoWrite(t *testing.T) {
 	b.waitForText(".statistics", "Behind the source")
 	require.NotContains(t, b.readText("main"), "Protected")
 	b.saveWidths("silent")
+	b.clickElement("#verify")
+	b.waitForText("main", "does not receive new commits")
 	writeFile("INSERT INTO notes VALUES ('missed'); PRAGMA wal_checkpoint(TRUNCATE)")
 	missedTime := time.Now()
 	writeFile("CREATE TABLE tags(name); PRAGMA wal_checkpoint(TRUNCATE)")

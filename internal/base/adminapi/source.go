@@ -35,6 +35,8 @@ type Source struct {
 	Path  string      `json:"path"`
 	// LastContactAt is the time of the agent's last call, as far as the owner knows it.
 	LastContactAt time.Time `json:"last_contact_at"`
+	// FileRemoved is set if the agent has told this owner that the file no longer exists.
+	FileRemoved bool `json:"file_removed,omitzero"`
 	// CopiedBytes is the size of the pages that a copy or resync has staged.
 	CopiedBytes int64 `json:"copied_bytes,omitzero"`
 	// Cutover is the step of a cutover that is under way: verify or fence, or aborted until the agent has seen an abort.

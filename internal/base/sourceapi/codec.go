@@ -13,6 +13,7 @@ const (
 	stagedFlag = 1 << iota
 	resyncFlag
 	verifiedFlag
+	removedFlag
 )
 
 // The least sizes of list elements, which bound what a decoder allocates.
@@ -188,7 +189,8 @@ func (h Heartbeat) Encode() []byte {
 	buffer := chain.AppendUvarints([]byte{codecVersion}, uint64(len(h.Files)))
 	for _, file := range h.Files {
 		buffer = appendTarget(chain.AppendString(buffer, file.Session.Name), file.Session, file.Base)
-		buffer = chain.AppendUvarints(buffer, uint64(file.Watermark), uint64(file.BackupTxid), encodeFlag(file.IsResyncing, resyncFlag))
+		flags := encodeFlag(file.IsResyncing, resyncFlag) | encodeFlag(file.IsRemoved, removedFlag)
+		buffer = chain.AppendUvarints(buffer, uint64(file.Watermark), uint64(file.BackupTxid), flags)
 	}
 	return buffer
 }
@@ -201,7 +203,8 @@ func DecodeHeartbeat(body []byte) (h Heartbeat, err error) {
 			file := &h.Files[index]
 			file.Session, file.Base = readTarget(decoder, decoder.ReadString())
 			file.Watermark, file.BackupTxid = decoder.ReadTime(), chain.Txid(decoder.ReadUvarint())
-			file.IsResyncing = decoder.ReadUvarint()&resyncFlag != 0
+			flags := decoder.ReadUvarint()
+			file.IsResyncing, file.IsRemoved = flags&resyncFlag != 0, flags&removedFlag != 0
 		}
 	})
 	if err == nil && len(h.Files) > MaxHeartbeatFileCount {

@@ -154,6 +154,8 @@ type FileReport struct {
 	// BackupTxid is the last published position that the agent has received.
 	BackupTxid  chain.Txid
 	IsResyncing bool
+	// IsRemoved is set in the last report of a file that no longer exists.
+	IsRemoved bool `json:",omitzero"`
 }
 
 // HeartbeatReply omits each file without an error or a cutover, whose FileReport has the current BackupTxid.

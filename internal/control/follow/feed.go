@@ -68,8 +68,10 @@ type Feed struct {
 	hasReadRecord    bool
 	lastContact      chain.Time
 	isResyncing      bool
-	stagedBytes      int64
-	attempt          attempt
+	// isFileRemoved is set from the agent's last report of the file until the next registration.
+	isFileRemoved bool
+	stagedBytes   int64
+	attempt       attempt
 	// changed follows each step of a cutover.
 	changed contextutil.Broadcast
 }
@@ -147,6 +149,12 @@ func (f *Feed) recordContact() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.lastContact = now
+}
+
+func (f *Feed) setFileRemoved(isRemoved bool) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.isFileRemoved = isRemoved
 }
 
 func (f *Feed) getLastCallTime() chain.Time {

@@ -71,6 +71,7 @@ func (f *Feed) Register(ctx context.Context, registration sourceapi.Registration
 		}
 	}
 	f.recordContact()
+	f.setFileRemoved(false)
 	return f.confirmState(ctx, f.tenant.GetManifest().Source.Epoch, false)
 }
 

@@ -51,8 +51,8 @@ func (f *Feed) DescribeSource(status *adminapi.TenantStatus) {
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if time.Duration(now-lastContact) > sourceapi.SilenceTimeout {
-		status.Source.State = adminapi.SourceSilent
+	if time.Duration(now-lastContact) > sourceapi.SilenceTimeout || f.isFileRemoved {
+		status.Source.State, status.Source.FileRemoved = adminapi.SourceSilent, f.isFileRemoved
 	} else if f.isResyncing {
 		status.Source.State, status.Source.CopiedBytes = adminapi.SourceResyncing, f.stagedBytes
 	}

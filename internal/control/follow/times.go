@@ -138,7 +138,9 @@ func (f *Feed) AcceptReport(report sourceapi.FileReport) (accepted Acceptance) {
 		return accepted
 	}
 	accepted.BackupTxid = f.tenant.GetBackupTxid()
-	f.setResyncing(report.IsResyncing)
+	if f.setResyncing(report.IsResyncing); report.IsRemoved {
+		f.setFileRemoved(true)
+	}
 	now := f.service.options.Clock.Now()
 	isPlausible := head.Time < report.Watermark && report.Watermark <= now.Add(sourceapi.MaxTimeInterval)
 	if isPlausible && report.Base.Txid == head.Txid && head.Txid <= accepted.BackupTxid {

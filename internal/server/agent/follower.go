@@ -151,6 +151,7 @@ func (f *follower) run(ctx context.Context) error {
 		case ctx.Err() != nil:
 			return nil
 		case errors.Is(err, errRemoved) && !f.endsOnRefusal:
+			f.reportRemoval(ctx)
 			return f.removeSpool()
 		case f.endsOnRefusal && f.hasStaleBinding(err):
 			if err = f.removeSpoolFiles(); err != nil {

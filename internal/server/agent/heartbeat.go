@@ -137,3 +137,15 @@ func (f *follower) acceptReply(reply sourceapi.FileReply) {
 	f.announceCutover(reply.Cutover)
 	f.uploadWake.Notify()
 }
+
+// reportRemoval tells the tenant's owner why its source is about to be silent.
+func (f *follower) reportRemoval(ctx context.Context) {
+	report := sourceapi.FileReport{IsRemoved: true}
+	if f.updateStatus(func() { report.Session, report.Base = f.binding.Session, f.base }); report.Session.IsCopying() {
+		return
+	}
+	_ = f.agent.cluster.call(ctx, callTimeout, func(ctx context.Context, node Node) error {
+		_, err := node.SendHeartbeat(ctx, sourceapi.Heartbeat{Files: []sourceapi.FileReport{report}})
+		return err
+	}) // After a failure the status shows only the silence.
+}

@@ -763,6 +763,7 @@ components:
         host: *string
         path: *string
         last_contact_at: *time
+        file_removed: {type: boolean, description: True if the source is silent because its file was removed. A later owner does not know that.}
         copied_bytes: {type: integer, description: The size of the pages that a copy or resync has staged.}
         cutover: {type: string, enum: [verify, fence, aborted], description: The step of a cutover that is under way. It is aborted until the agent has seen an abort.}
     CutoverRequest:

@@ -45,9 +45,10 @@ function createVerificationNotice(result, finishedAt, status) {
   if (hasOtherLoss || (result.protected && !status.protected)) {
     return createNotice("warning", title, "The tenant’s status above shows damage that this result does not include.", ...details);
   }
+  const protection = status.source?.state === "silent" ? "does not receive new commits, because its source is silent" : "protects new commits";
   const isIntact = result.protected && result.lost.length === 0;
   return createNotice(isIntact ? (result.ok ? "good" : "warning") : "bad", title,
-    result.protected ? `The backup ${result.ok ? "" : "is repaired and "}protects new commits.` : "The backup is not repaired.",
+    result.protected ? `The backup ${result.ok ? "" : "is repaired and "}${protection}.` : "The backup is not repaired.",
     ...(isIntact ? ["No history is lost."] : result.lost.map((range) => `Lost: ${describeRange(range)}.`)), ...details);
 }
 

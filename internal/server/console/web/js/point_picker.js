@@ -12,7 +12,7 @@ import { formatTime, getZone } from "./zone.js";
 /** @type {Record<string, string>} */
 const errorTitles = {
   invalid_request: "This is not a valid point in time",
-  timestamp_uncertain: "A clock fault leaves several candidates for this time",
+  timestamp_uncertain: "A clock fault or a stopped agent leaves several candidates for this time",
   not_captured: "The agent did not capture this time",
   not_found: "No such mark",
   not_backed_up: "This point is not in the backup yet",

@@ -67,8 +67,8 @@ function createBackupStatistic(status) {
 }
 
 /** @param {Source} source */
-function createSourceNotice({ state, host, path, last_contact_at: contactTime }) {
-  return createNotice(sourceStates[state].tone, sourceStates[state].title,
+function createSourceNotice({ state, host, path, last_contact_at: contactTime, file_removed: isRemoved }) {
+  return createNotice(sourceStates[state].tone, isRemoved ? "The source file was removed" : sourceStates[state].title,
     `${path} on ${host}${state === "silent" ? `, last heard at ${formatTime(contactTime)}` : ""}.`,
     "The tenant is read-only. Its points can be inspected, marked, forked and downloaded.");
 }
@@ -82,10 +82,13 @@ export function createCopySummary(name, { host, path, copied_bytes: copiedBytes 
     `${formatBytes(copiedBytes)} of ${path} on ${host} had arrived at ${formatTime(contactTime)}.`, "Nothing is backed up until the copy ends.")];
 }
 
-/** @param {TxidRange[]} ranges oldest first */
-function createUncapturedNotice(ranges) {
+/**
+ * @param {string} title
+ * @param {TxidRange[]} ranges oldest first
+ */
+function createPeriodNotice(title, ranges = []) {
   const earlierCount = ranges.length - maxListedRangeCount;
-  return createNotice("warning", "The agent did not capture some periods, so no time in them can be selected",
+  return ranges.length > 0 && createNotice("warning", title,
     ...ranges.slice(-maxListedRangeCount).reverse().map(describeRange), earlierCount > 0 ? `And ${formatQuantity(earlierCount, "earlier period")}.` : "");
 }
 
@@ -104,7 +107,8 @@ export function createTenantSummary(status) {
     status.deleted_at && createNotice("neutral", `Deleted at ${formatTime(status.deleted_at)}`,
       `The backup stays restorable until retention ends.${isAddressedById ? "" : " A restore in place undeletes the tenant."}`),
     status.source && createSourceNotice(status.source),
-    Boolean(status.uncaptured?.length) && createUncapturedNotice(status.uncaptured ?? []),
+    createPeriodNotice("The agent did not capture some periods, so no time in them can be selected", status.uncaptured),
+    createPeriodNotice("The agent was stopped or delayed, or its clock was wrong, so some commits can be selected only by txid", status.uncertain),
     isAddressedById && createNotice("neutral", "Opened by its ID", "Any point can be downloaded, and its changes shown. The other actions need a tenant that has its name."),
     !status.protected && createNotice("bad", "The backup is damaged",
       "The latest transactions may not be restorable until a repair uploads a new snapshot, which needs an intact database on a node."),

@@ -44,7 +44,8 @@ export function createHistoryMarks(view, status, generations, marks) {
   return [
     ...status.restorable.map((range) => createMark(view, "restorable", Date.parse(range.from_time), getEnd(range))),
     ...status.lost.map((range) => createMark(view, "lost", Date.parse(range.from_time), Date.parse(range.to_time))),
-    ...(status.uncaptured ?? []).map((range) => createMark(view, "uncaptured", Date.parse(range.from_time), Date.parse(range.to_time))),
+    ...[...status.uncaptured ?? [], ...status.uncertain ?? []].map((range) =>
+      createMark(view, "uncaptured", Date.parse(range.from_time), Date.parse(range.to_time))),
     ...marks.map((mark) => Object.assign(createMark(view, "named-point", Date.parse(mark.receipt.timestamp)), { title: `Mark ${mark.name}` })),
     ...generations.map((generation) =>
       Object.assign(createMark(view, "generation", getMarkTime(Date.parse(generation.created_at))), { title: describeReason(generation) })),
@@ -115,7 +116,9 @@ export function createTicks(view) {
 export function createLegend(status) {
   const labels = {
     activity: "Commits", "schema-change": "Schema change", "large-commit": "Large commit", "named-point": "Mark", generation: "New generation",
-    restorable: "Restorable", lost: "Lost", ...((status.source || status.uncaptured?.length) && { uncaptured: "Not captured" }),
+    restorable: "Restorable", lost: "Lost",
+    ...((status.source || status.uncaptured?.length) && { uncaptured: "Not captured" }),
+    ...(status.uncertain?.length && { uncaptured: "Not captured or not timed" }),
   };
   return Object.entries(labels).map(([className, label]) => createElement("span", {}, createElement("i", className), label));
 }

@@ -27,9 +27,10 @@ export interface TenantStatus extends TenantEntry, TenantReference {
   expires_at?: string;
   source?: Source;
   uncaptured?: TxidRange[];
+  uncertain?: TxidRange[];
 }
 
-export interface Source { state: "copying" | "following" | "resyncing" | "silent"; host: string; path: string; last_contact_at: string; copied_bytes?: number }
+export interface Source { state: "copying" | "following" | "resyncing" | "silent"; host: string; path: string; last_contact_at: string; copied_bytes?: number; file_removed?: boolean }
 
 export interface Generation {
   parent: { tenant: string; tenant_id: string; txid: number } | null;
