@@ -16,6 +16,6 @@ The source of a handoff with an unknown outcome has an open epoch, in which no l
 
 A later change of schedules showed one more case. The owner reached the emptied store before its replicas, recreated its index in the running epoch, and then sealed that without a loss. It now recreates a lost index only after a replica has confirmed the epoch, and ends the epoch after 15 s without one.
 
-**Cost:** A node that was removed long before also causes the gap. Exempting those that the owner knew as removed was rejected: the id may have been used again during the pause. A successor that had itself accepted a loss has txids beyond the gap; that is not covered.
+**Cost:** A node that was removed long before also causes the gap. Exempting those that the owner knew as removed was rejected: the id may have been used again during the pause. A successor that had itself accepted a loss is [v3](v3-successor-with-its-own-gap.md).
 
 **Test:** `removed_successor_test.go` in `test/lifecycle`. Its four tests failed without their part of the fix.

@@ -35,12 +35,12 @@ func (f *fixture) requireContinuationAfterGap(rowCount int, lastTxid chain.Txid)
 	f.requireRowCount(f.admin, rowCount)
 	// In an emptied bucket only the live database has the state after the gap, until the repair has uploaded it.
 	f.waitUntil(func() error {
-		_, err := f.admin.ForkTenant(f.ctx, name, "base", chain.AtTxid(lastTxid+manifest.GapTxidCount))
+		_, err := f.admin.ForkTenant(f.ctx, name, "base", chain.AtTxid(lastTxid+manifest.SuccessorGapTxidCount))
 		return err
 	})
 	result, err := f.admin.ExecuteSQL(f.ctx, name, "CREATE TABLE after_gap(value)")
 	require.NoError(f.t, err)
-	require.Equal(f.t, lastTxid+manifest.GapTxidCount+1, result.Txid)
+	require.Equal(f.t, lastTxid+manifest.SuccessorGapTxidCount+1, result.Txid)
 	f.waitUntil(func() error {
 		_, err := f.admin.SyncTenant(f.ctx, name)
 		return err
@@ -48,9 +48,12 @@ func (f *fixture) requireContinuationAfterGap(rowCount int, lastTxid chain.Txid)
 	status, err := f.admin.GetStatus(f.ctx, name)
 	require.NoError(f.t, err)
 	require.NotEmpty(f.t, status.Lost)
-	require.Equal(f.t, lastTxid+manifest.GapTxidCount-1, status.Lost[len(status.Lost)-1].ToTxid)
-	_, err = f.admin.ForkTenant(f.ctx, name, "lost", chain.AtTxid(lastTxid+1))
-	f.requireCode(failure.ObjectMissing, err)
+	require.Equal(f.t, lastTxid+manifest.SuccessorGapTxidCount-1, status.Lost[len(status.Lost)-1].ToTxid)
+	// The successor has issued the later two if it has accepted a loss itself.
+	for _, offset := range []chain.Txid{1, manifest.GapTxidCount + 1, 9*manifest.GapTxidCount + 1} {
+		_, err = f.admin.ForkTenant(f.ctx, name, "lost", chain.AtTxid(lastTxid+offset))
+		f.requireCode(failure.ObjectMissing, err)
+	}
 	f.requireSuccess(f.admin.ForkTenant(f.ctx, name, "kept", chain.AtTxid(result.Txid)))
 }
 

@@ -170,7 +170,7 @@ func (r *recovery) describeTenant(t *tenant) (entry TenantReport, isReported boo
 
 func findLastRecoveryGap(m *manifest.Manifest) (manifest.Gap, bool) {
 	for _, gap := range slices.Backward(m.Gaps) {
-		if gap.Distance != 0 {
+		if gap.IsOfRecovery() {
 			return gap, true
 		}
 	}

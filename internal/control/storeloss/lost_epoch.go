@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/peer"
 	"bilberry.dev/bilberry/internal/control/tenant"
@@ -141,7 +142,7 @@ func (r *Rebuilder) RecreateLostEpoch(ctx context.Context, ended *Epoch) error {
 	if _, err := r.Membership.Register(ctx, func(*cluster.Record) {}); err != nil {
 		return err
 	}
-	if err := errors.Join(r.Membership.RegisterAlias(ctx), r.recreateManifests(ctx, manifests)); err != nil {
+	if err := errors.Join(r.Membership.RegisterAlias(ctx), r.recreateManifests(ctx, manifests, hasUnknownSuccessor)); err != nil {
 		return err
 	}
 	return r.RetryStep(ctx, func(ctx context.Context) error {
@@ -171,12 +172,16 @@ func (r *Rebuilder) sealLostEpoch(ctx context.Context, ended *Epoch, isAbandoned
 	return r.Logs.SealFromOwnLog(ctx, id, epoch, max(ended.Leader.DurableOffset(), ended.Writer.GetScannedOffset()))
 }
 
-func (r *Rebuilder) recreateManifests(ctx context.Context, manifests []*catalog.Verified) error {
+func (r *Rebuilder) recreateManifests(ctx context.Context, manifests []*catalog.Verified, hasUnknownSuccessor bool) error {
 	var group errgroup.Group
 	group.SetLimit(manifestRecreationConcurrency)
 	for _, last := range manifests {
 		group.Go(func() error {
-			if _, err := catalog.RecreateManifest(ctx, r.Store, last, last.Manifest); !errors.Is(err, register.ErrConflict) {
+			next := *last.Manifest
+			if hasUnknownSuccessor && r.Membership.FormatGate.Allows(formatgate.EvidenceFormat) {
+				next.Owner.HasUnknownSuccessor = true
+			}
+			if _, err := catalog.RecreateManifest(ctx, r.Store, last, &next); !errors.Is(err, register.ErrConflict) {
 				return err
 			}
 			return nil

@@ -52,11 +52,12 @@ func (r *Rebuilder) listTakenTenants(tenants tenant.ManifestVersions) (taken []c
 func (r *Rebuilder) RecreateInheritedManifest(ctx context.Context, current *Epoch, last *catalog.Verified) error {
 	id, owner := last.Manifest.Tenant, last.Manifest.Owner.Stream
 	request := epochOutcomeRequest{Stream: owner, Tenants: tenant.ManifestVersions{id: last.GetVersion()}, IgnoresIndex: true}
+	var hasUnknownSuccessor bool
 	var err error
 	if owner == current.Writer.ID() {
 		err = r.checkNoHandoffWasCommitted(ctx, request, current.Writer.Index().Tenants[id], last)
 	} else {
-		err = r.recreateAbandonedIndex(ctx, request, last)
+		hasUnknownSuccessor, err = r.recreateAbandonedIndex(ctx, request, last)
 	}
 	if err != nil {
 		return err
@@ -68,7 +69,7 @@ func (r *Rebuilder) RecreateInheritedManifest(ctx context.Context, current *Epoc
 	}
 	slog.Error("the store has lost a manifest between two epochs, which is rewritten from memory", "tenant", last.Manifest.Name, "tenant_id", id)
 	current.recreatedManifests.Store(id, struct{}{})
-	return r.recreateManifests(ctx, []*catalog.Verified{last})
+	return r.recreateManifests(ctx, []*catalog.Verified{last}, hasUnknownSuccessor)
 }
 
 // checkNoHandoffWasCommitted covers a handoff as the last epoch ended. indexed is the tenant's entry in this node's index.
@@ -93,10 +94,12 @@ func checkNoTenantIsTaken(replies outcomeReplies, callErr error) error {
 
 // recreateAbandonedIndex lets this node claim the tenant of last from its own former stream, if the loss of the manifest has
 // interrupted that stream's failover. It fails unless the store has lost that stream's index too, or the witness equals last.
-func (r *Rebuilder) recreateAbandonedIndex(ctx context.Context, request epochOutcomeRequest, last *catalog.Verified) error {
+func (r *Rebuilder) recreateAbandonedIndex(
+	ctx context.Context, request epochOutcomeRequest, last *catalog.Verified,
+) (hasUnknownSuccessor bool, _ error) {
 	abandoned := r.lastAbandoned.Load()
 	if abandoned == nil || abandoned.id != request.Stream {
-		return fmt.Errorf("that version names stream %s, whose last index this process does not have", request.Stream)
+		return false, fmt.Errorf("that version names stream %s, whose last index this process does not have", request.Stream)
 	}
 	if _, err := stream.ReadIndex(ctx, r.Store, abandoned.id); stream.IsIndexLost(err) {
 		abandoned.wasLost.Store(true)
@@ -104,26 +107,26 @@ func (r *Rebuilder) recreateAbandonedIndex(ctx context.Context, request epochOut
 	isIndexLost := abandoned.wasLost.Load()
 	if !isIndexLost {
 		if isLatest, err := catalog.IsWitnessOf(ctx, r.Store, last); err != nil {
-			return err
+			return false, err
 		} else if !isLatest {
-			return fmt.Errorf("that version names stream %s, which has failed over, and is not that of the witness", abandoned.id)
+			return false, fmt.Errorf("that version names stream %s, which has failed over, and is not that of the witness", abandoned.id)
 		}
 	}
 	if err := catalog.CheckOwnershipIsLatest(ctx, r.Store, last.Manifest); err != nil {
-		return err
+		return false, err
 	}
 	// A successor may have failed over in turn, so even a node without tenants must answer.
 	replies, err := r.askForOutcomes(ctx, request, cluster.CallOtherNodes)
 	if err := checkNoTenantIsTaken(replies, err); err != nil || !isIndexLost {
-		return err
+		return false, err
 	}
 	index := &abandoned.index
 	if len(replies.SilentNodes) > 0 {
 		if err := r.checkGapIsCertain(ctx, abandoned.id, replies); err != nil {
-			return err
+			return false, err
 		}
 		index = stream.AddSuccessorLoss(index, r.Clock())
 	}
 	r.Router.ReportStoreLoss()
-	return stream.RecreateAbandonedIndex(ctx, r.Store, abandoned.id, index)
+	return len(replies.SilentNodes) > 0, stream.RecreateAbandonedIndex(ctx, r.Store, abandoned.id, index)
 }

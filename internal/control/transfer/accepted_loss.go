@@ -46,6 +46,9 @@ func (t *Target) applyAcceptedLoss(ctx context.Context, current *catalog.Verifie
 	}
 	next, now := previous.Clone(), t.service.Clock.Now()
 	gap := manifest.NewGap(survivor, head, loss.EndTime, loss.Slot.Key(previous.Owner.Stream))
+	if previous.Owner.HasUnknownSuccessor {
+		gap.SkipSuccessorTxids()
+	}
 	gap.RecordPublication(previous, head)
 	next.AddGap(gap, loss.Slot.Epoch, generation.NewID(now), now)
 	if err := verify.UpdateLostRanges(ctx, store, next, gap.Base); err != nil {

@@ -18,6 +18,10 @@ const ReasonAcceptedLoss = "accepted_loss"
 // 2^53, which JSON numbers represent exactly, for 9,000 losses.
 const GapTxidCount chain.Txid = 1e12
 
+// SuccessorGapTxidCount is that distance if Ownership.HasUnknownSuccessor is set. The successor may have
+// accepted up to 9 losses, of which the store shows none.
+const SuccessorGapTxidCount chain.Txid = 1e13
+
 // RecoveryGapTxidCount is that distance after `cluster recover`. The original cluster may have accepted
 // up to 99 losses of which the copy shows none.
 const RecoveryGapTxidCount chain.Txid = 1e14
@@ -34,7 +38,7 @@ type Gap struct {
 	// Key is the first pack that the lost log lacks. After `cluster recover` it is the unusable object
 	// before which the tenant ends, or else the manifest's own key.
 	Key string `json:"key"`
-	// Distance, if not zero, replaces GapTxidCount. Only `cluster recover` sets it.
+	// Distance, if not zero, replaces GapTxidCount. It is SuccessorGapTxidCount, or that of `cluster recover`.
 	Distance chain.Txid `json:"distance,omitempty"`
 	// Recovered, if set, is the last of the published transactions after Parent that segments hold again.
 	// They restore, but Base does not follow from them.
@@ -57,6 +61,11 @@ func NewGap(lastIntact chain.Position, head Head, endTime chain.Time, key string
 	return gap
 }
 
+// SkipSuccessorTxids extends a result of NewGap beyond the txids of an unknown successor.
+func (g *Gap) SkipSuccessorTxids() {
+	g.Base.Txid, g.Distance = g.Base.Txid-GapTxidCount+SuccessorGapTxidCount, SuccessorGapTxidCount
+}
+
 // RecordPublication stores what the recovery of the gap's published txids needs from m, whose chain ends at head.
 func (g *Gap) RecordPublication(m *Manifest, head Head) {
 	if g.Parent.Txid == head.Position.Txid {
@@ -73,8 +82,11 @@ func (g *Gap) RecordPublication(m *Manifest, head Head) {
 // ContainsTxid reports whether txid is retired.
 func (g Gap) ContainsTxid(txid chain.Txid) bool { return g.Parent.Txid < txid && txid < g.Base.Txid }
 
+// IsOfRecovery reports whether `cluster recover` has made the gap.
+func (g Gap) IsOfRecovery() bool { return g.Distance != 0 && g.Distance != SuccessorGapTxidCount }
+
 // IsBehindUnusableObject reports whether `cluster recover` has ended the tenant before the object at Key.
-func (g Gap) IsBehindUnusableObject() bool { return g.Distance != 0 && len(g.FormerStreams) > 0 }
+func (g Gap) IsBehindUnusableObject() bool { return g.IsOfRecovery() && len(g.FormerStreams) > 0 }
 
 // GetLastRestorable returns the last position before the gap's lost txids.
 func (g Gap) GetLastRestorable() chain.Position { return cmp.Or(g.Recovered, g.Parent) }
@@ -111,7 +123,7 @@ func (g Gap) Err() error {
 	lost, cause := g.ToLostRange(), "the loss of the log from pack "+g.Key+" on was accepted"
 	if _, isIncomplete := g.FindUnrecoveredRange(); isIncomplete && g.IsBehindUnusableObject() {
 		cause = "the cluster was recovered while " + g.Key + " was missing, corrupt or unreadable; put it back, and verify the tenant"
-	} else if g.Distance != 0 {
+	} else if g.IsOfRecovery() {
 		cause = "the cluster was recovered from a mirror or copy that lacks them"
 	}
 	return failure.Errorf(lost.Code, "txids %d to %d of generation %s, and the times from %s to %s, are lost: "+

@@ -162,6 +162,9 @@ type Ownership struct {
 	Start chain.Position `json:"start"`
 	// ClosedTime is exceeded by the commit time of every transaction after Start.
 	ClosedTime chain.Time `json:"closed_time"`
+	// HasUnknownSuccessor is set if the manifest was rewritten from memory while a node that may
+	// have owned the tenant later was silent. See SuccessorGapTxidCount. It needs format 6.
+	HasUnknownSuccessor bool `json:"unknown_successor,omitempty"`
 }
 
 // Generation is a base snapshot and the contiguous segments that follow it, up
