@@ -49,6 +49,8 @@
 //	                          is due at once.
 //
 //	`owner`, `former_owners`  The stream that receives transactions, and earlier streams with uncompacted ones.
+//	                          `unknown_successor` (format 6) gives the gap that ends an ownership a `distance` of
+//	                          10^13.
 //
 //	`placed_until`            The time before which rebalancing leaves the tenant with its owner.
 //
