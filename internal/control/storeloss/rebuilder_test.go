@@ -48,5 +48,6 @@ func TestManifestOfAnUnknownFormerStreamIsNotRecreated(t *testing.T) {
 	rebuilder := new(Rebuilder)
 	rebuilder.RecordAbandonedStream(chain.StreamID{Node: "node", Number: 2}, pack.Index{})
 	request := epochOutcomeRequest{Stream: chain.StreamID{Node: "node", Number: 1}}
-	require.ErrorContains(t, rebuilder.recreateAbandonedIndex(t.Context(), request, nil), "this process does not have")
+	_, refusal := rebuilder.recreateAbandonedIndex(t.Context(), request, nil)
+	require.ErrorContains(t, refusal, "this process does not have")
 }
