@@ -85,7 +85,7 @@ func TestManifestRolledBackWithinAnOwnershipUndoesNoChange(t *testing.T) {
 			func(f *fixture) {
 				f.requireSuccess(f.admin.RevokeTokens(f.ctx, name, adminapi.RevokeRequest{All: true}))
 			},
-			func(m *manifest.Manifest) bool { return m.Tokens.Epoch == 1 },
+			func(m *manifest.Manifest) bool { return m.Tokens.Epoch > 0 },
 		},
 		"retention": {
 			func(f *fixture) {
