@@ -10,4 +10,4 @@
 
 **Cost:** One listing of `attempts/` for each round with new commits, shared by concurrent rounds. Its duration adds to the lag: one request for each 1,000 records of the last 7 days. While the source's listings lag or fail, a record can still arrive after its commit: holding the commits back would lose more.
 
-**Tests:** `TestMirrorHasTheRecordOfAnAttemptBeforeItsCommits`.
+**Tests:** `TestMirrorHasTheRecordOfAnAttemptBeforeItsCommits`, and `TestMirrorHasTheRecordOfAnAttemptThatAStaleListingOmits`, which is expected to fail.

@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -20,7 +21,9 @@ import (
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/layout"
 	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
 	"bilberry.dev/bilberry/internal/store/register"
+	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 	"bilberry.dev/bilberry/internal/tools/devcluster"
 )
 
@@ -228,5 +231,22 @@ func TestMirrorHasTheRecordOfAnAttemptBeforeItsCommits(t *testing.T) {
 			}
 			require.True(t, killed.wasInterrupted())
 		}
+	})
+}
+
+func TestMirrorHasTheRecordOfAnAttemptThatAStaleListingOmits(t *testing.T) {
+	f := startFixture(t, devcluster.Options{NodeCount: 1})
+	id := f.createTenant("shop")
+	last := f.publishRows("shop", 1)
+	require.NoError(t, f.Nodes[0].Kill())
+	original := readImage(t, f.openSource())
+	runInMemory(t, "lag of 10 s", func(t *testing.T) {
+		source, target, digest := original.load(t), memstore.New(), attempt.Digest{1}
+		time.Sleep(time.Minute)
+		f.requireSuccess(attempt.ClaimOperation(t.Context(), source, digest, adminapi.Operation{ID: "first"}))
+		f.requireSuccess(runPass(t.Context(), laggingStore{source, 10 * time.Second}, target))
+		require.NoError(t, verifyState(t.Context(), target, id, last))
+		_, err := attempt.ReadOperation(t.Context(), target, digest)
+		knownbug.ExpectFailure(t, "w309", "attempts/.* is missing", err)
 	})
 }
