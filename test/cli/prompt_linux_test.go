@@ -44,10 +44,16 @@ func TestRollbackEndsATimedOutTransactionAtThePrompt(t *testing.T) {
 	assert.Contains(t, p.readUntil("shop> "), ".quit")
 	p.enterLine("BEGIN; DELETE FROM orders;")
 	s.run("sql", "shop", "CREATE TABLE other (x)") // It gets the write lock when the transaction times out.
-	for _, statement := range []string{"DELETE FROM orders;", "ROLLBACK TO first;", "COMMIT;", "DELETE FROM orders;"} {
+	for _, statement := range []string{"DELETE FROM orders;", "ROLLBACK TO first;", "DELETE FROM orders;"} {
 		assert.Regexp(t, `rolled back.*\nEnter ROLLBACK;`, p.enterLine(statement))
 	}
 	assert.NotContains(t, p.enterLine("rollback;"), "Error")
+	assert.Contains(t, p.enterLine(selectOrders+";"), "tea")
+
+	// A COMMIT fails, and ends the transaction like an aborted one.
+	p.enterLine("BEGIN; DELETE FROM orders;")
+	s.run("sql", "shop", "DROP TABLE other")
+	assert.Regexp(t, `Error: .*rolled back`, p.enterLine("COMMIT;"))
 	assert.Contains(t, p.enterLine(selectOrders+";"), "tea")
 	_, err := fmt.Fprintln(p.controller, ".quit")
 	require.NoError(t, err)
