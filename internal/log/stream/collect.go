@@ -108,10 +108,8 @@ func (c *collector) deleteReleasedPacks(ctx context.Context) error {
 	if len(expired) == 0 || w.hasPackHolder() {
 		return nil
 	}
-	if w.mayHavePieces(expired) {
-		if err := w.checkReplacements(ctx, &index, expired, c.checkSegments); err != nil || w.hasPackHolder() {
-			return err
-		}
+	if err := w.checkOwnReplacements(ctx, &index, expired, c.checkSegments); err != nil || w.hasPackHolder() {
+		return err
 	}
 	if err := w.collectRuns(ctx, cutoff, &index); err != nil {
 		return err

@@ -47,6 +47,8 @@ type Writer struct {
 	packStarts []packStart
 	// lastPieceSequences has the last pack of this epoch with a piece of each tenant, until that pack is collected.
 	lastPieceSequences map[chain.TenantID]uint64
+	// compactedSpans has the compactions of attached tenants, until the first of their packs is collected.
+	compactedSpans []compactedSpan
 	// stored is the last index that is known to be written. It is replaced, never modified.
 	stored  storedIndex
 	changes indexChanges
@@ -303,7 +305,7 @@ func (w *Writer) flushPack(ctx context.Context) (scannedOffset uint64, err error
 func (w *Writer) SetCompacted(tenant chain.TenantID, txid chain.Txid, skipped ...chain.Range) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.index.DropCompacted(tenant, txid, skipped...) {
+	if w.recordCompaction(tenant, txid); w.index.DropCompacted(tenant, txid, skipped...) {
 		w.recordChange(false)
 	}
 }
