@@ -83,6 +83,7 @@ Reviews and runs: [Review of the log, the stream and the accepted loss](review-l
 - [Store errors, start-up checks and versioned buckets](store-errors-and-versioning.md)
 - [Binding peers and disks to one store location](store-location.md)
 - [The cluster record](cluster-record.md), with [assumptions A1 and A4](assumptions-a1-a4.md)
+- [A recovery keeps what it cannot reach](recovery-and-move-keep-everything.md)
 - [The mirror, and recovery from a mirror or a copy](mirror-and-recovery.md), [mirrored packs](mirrored-packs.md), [announcements](mirror-announcements.md), and [repair and scrub](mirror-repair-and-scrub.md)
 - [When a cluster starts to write format 2](format-gate.md)
 - [An upgrade floor at format 4](upgrade-floor.md), [assumption A5](assumption-a5.md), and [a trial of upgrades and all fault scripts](upgrade-trial.md)
@@ -106,7 +107,7 @@ Reviews and runs: [Review of the store, clock and start-up code](review-store.md
 - [One commit path per tenant](manifest-commit-path.md)
 - [Fork and create: serial store round trips](fork-latency.md)
 - [A creation and a fork in two rounds of writes](two-round-creation.md)
-- [Reverting a commit and restoring one table](revert.md)
+- [Reverting a commit and restoring one table](revert.md), and [following a search index](search-index-proofs.md)
 - [Tenant limits](tenant-limits.md)
 - [Usage and verification records](usage.md)
 - [Marks, discarded commits and fleet jobs](marks.md)
@@ -118,7 +119,8 @@ Reviews and runs: [Review of the store, clock and start-up code](review-store.md
 - [Purge](purge.md)
 - [Damage to the history does not hold the position](history-scrub.md)
 - [Verify on a saturated machine](verify-queueing.md)
-- [Capturing the WAL of stock SQLite](wal-capture.md)
+- [Capturing the WAL of stock SQLite](wal-capture.md), and [proving that every writer is visible](visible-writers.md)
+- [Which agent feeds a tenant](agent-registration.md)
 - [Telling an overwrite from a checkpoint](attributing-writes.md)
 - [Followed tenants: time, the initial copy and the cutover](followed-tenants.md)
 - [The agent beside Litestream](agent-benchmark.md)
@@ -171,7 +173,7 @@ Reviews and runs: [Baseline](baseline.md); [Figures of 0.3, 0.4 and the release 
 
 ## Promise codes
 
-Entries cite promises by these codes. [Guarantees](../docs/use/guarantees.md) has their current wording and limits, and the assumptions A1 to A6. In the journal, F1 to F33 are [failures of other tools](other-tools-failures.md). The first to fourth releases are 0.1 to 0.4.
+Entries cite promises by these codes. [Guarantees](../docs/use/guarantees.md) has their current wording and limits, and the assumptions A1 to A5. In the journal, F1 to F33 are [failures of other tools](other-tools-failures.md). The first to fourth releases are 0.1 to 0.4.
 
 | Code | Promise |
 |-|-|

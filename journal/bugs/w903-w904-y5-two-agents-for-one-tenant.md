@@ -11,3 +11,5 @@
 **Cost:** A takeover, a changed host name or a diverged spool waits up to 10 s and writes the manifest. An agent that was refused asks again within about 30 s.
 
 **Test:** `TestLiveAgentKeepsItsTenant` in `test/lifecycle`; `TestAgentWithACopiedSpoolIsFenced` and `TestSecondAgentIsFenced` in `test/agent`.
+
+**Open:** A clone still takes the tenant while the original agent is stopped, because a container with a new host name looks the same. `TestAgentTokenOnAClonedServerDoesNotTakeTheTenantOfAStoppedAgent` is expected to fail.

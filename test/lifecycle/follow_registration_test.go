@@ -1,13 +1,16 @@
 package lifecycle_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/sourceapi"
+	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 )
 
 // continueSession returns the registration of a later process with the spool of a.
@@ -57,5 +60,19 @@ func TestRegistrationRefusesControlCharacters(t *testing.T) {
 		registration := a.continueSession()
 		registration.Path += "\x1b[2J"
 		a.requireCode(failure.InvalidRequest, getCallError(a.admin.RegisterSource(a.ctx, name, registration)))
+	})
+}
+
+func TestAgentTokenOnAClonedServerDoesNotTakeTheTenantOfAStoppedAgent(t *testing.T) {
+	runWithAgent(t, func(a *scriptedAgent) {
+		token, err := a.admin.CreateAgentToken(a.ctx, adminapi.AgentTokenRequest{NamePrefix: name})
+		require.NoError(t, err)
+		clone := a.continueSession()
+		clone.Host = "staging"
+		var violation error
+		if _, err := a.NewClient(a.owner, token.Token).RegisterSource(a.ctx, name, clone); err == nil {
+			violation = errors.New("the clone has taken the tenant")
+		}
+		knownbug.ExpectFailure(t, "w903", "has taken the tenant", violation)
 	})
 }
