@@ -14,7 +14,7 @@ import (
 func TestCommitAfterAGapThatPrecedesTheRepairIsBackedUp(t *testing.T) {
 	runWithNodes(t, 5, func(f *fixture) {
 		const lastTxid = 2
-		const continuedTxid = lastTxid + manifest.GapTxidCount
+		const continuedTxid = lastTxid + manifest.SuccessorGapTxidCount
 		successor, resumeOwner := f.loseSuccessor()
 		f.emptyBucket()
 		f.refuseUploads("/snapshots/")
