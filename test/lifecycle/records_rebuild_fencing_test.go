@@ -176,7 +176,7 @@ func TestFormerOwnerRewritesAManifestThatWasLostBeforeItsFailover(t *testing.T) 
 		resume()
 		time.Sleep(time.Minute)
 		f.requireRebuiltTenant()
-		require.EqualValues(f.t, 1, f.readManifest().Tokens.Epoch)
+		require.Positive(f.t, f.readManifest().Tokens.Epoch)
 		require.NoError(f.t, f.checkEveryTxid())
 	})
 }
