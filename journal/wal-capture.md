@@ -38,4 +38,4 @@ The first exchange of locks counted the writes to the database file after it had
 ## Not built
 
 - Passing the locks to a new process. A restart of the agent under heavy writes leaves an uncaptured period.
-- A resync that survives another discontinuity. It [retains the WAL](visible-writers.md) instead.
+- A resync that survives another discontinuity. If a large file's only connection closes after each commit, its scan [may start again many times](visible-writers.md).

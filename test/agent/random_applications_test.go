@@ -15,7 +15,7 @@ import (
 
 // runRandomSession opens one connection with random settings, commits, and ends it with or without a close.
 // It calls disturbAgent between its steps.
-func (d *database) runRandomSession(random *rand.Rand, disturbAgent, resumeAgent func()) {
+func (d *database) runRandomSession(random *rand.Rand, disturbAgent func()) {
 	d.t.Helper()
 	program := stocksqlite.Python
 	// A checkpoint that waited for a paused agent would never end.
@@ -36,17 +36,7 @@ func (d *database) runRandomSession(random *rand.Rand, disturbAgent, resumeAgent
 		program = stocksqlite.Shell
 	}
 	d.writer = stocksqlite.Open(d.t, program, d.path)
-	for _, setting := range append(settings, readCounter) {
-		// An agent that retains the WAL counts as an open connection.
-		d.waitUntil(func() error {
-			_, err := d.writer.Try(setting)
-			if err != nil {
-				require.ErrorContains(d.t, err, "locked")
-				resumeAgent()
-			}
-			return err
-		})
-	}
+	d.writer.Run(append(settings, readCounter)...)
 	d.writer.Run("PRAGMA synchronous=OFF", "PRAGMA cache_size=5", fmt.Sprint("PRAGMA journal_size_limit=", -random.IntN(2)),
 		fmt.Sprint("PRAGMA wal_autocheckpoint=", []int{10, 1000}[random.IntN(2)]))
 	for range random.IntN(5) {
@@ -89,7 +79,7 @@ func TestRandomApplicationsGiveOnlyStatesOfTheFile(t *testing.T) {
 	}
 	for sessionIndex := range testenv.ReadUint(t, "BILBERRY_AGENT_SESSIONS", 40) {
 		// A later resync would repair a missed commit before any txid lacked it.
-		if d.runRandomSession(random, disturbAgent, resumeAgent); sessionIndex%4 == 3 {
+		if d.runRandomSession(random, disturbAgent); sessionIndex%4 == 3 {
 			resumeAgent()
 			d.waitForBackup()
 		}

@@ -17,6 +17,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/format/wal"
 	"bilberry.dev/bilberry/internal/server/agent"
+	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 	"bilberry.dev/bilberry/internal/testsupport/stocksqlite"
 )
 
@@ -89,44 +90,72 @@ func TestScanThatOverlapsTwoConnectionsGivesAStateOfTheFile(t *testing.T) {
 	d.checkHistory()
 }
 
-func TestCopyEndsAlthoughConnectionsCloseBetweenItsChunks(t *testing.T) {
-	t.Parallel()
+// chunkBreakpoint is reached after each chunk of a copy, until disable is called.
+type chunkBreakpoint struct {
+	*breakpoint
+	disable    context.CancelFunc
+	isComplete bool
+}
+
+// startSteppedCopy starts the first copy of a file of 3 chunks.
+func startSteppedCopy(t *testing.T) (*database, *chunkBreakpoint) {
 	f := startFixture(t, 1)
 	d := f.createDatabase("shop", stocksqlite.Python, 4096)
 	d.commit("INSERT INTO items (value) VALUES (zeroblob(3000000))")
-	afterChunk, isComplete := newBreakpoint(t), false
+	afterChunk := &chunkBreakpoint{breakpoint: newBreakpoint(t)}
+	afterChunk.ctx, afterChunk.disable = context.WithCancel(afterChunk.ctx)
 	f.runAgent(agent.Options{OnProgress: func(completedBytes, totalBytes int64) {
-		if !isComplete {
-			isComplete = completedBytes == totalBytes
-			afterChunk.waitForTest()
-		}
+		afterChunk.isComplete = completedBytes == totalBytes
+		afterChunk.waitForTest()
 	}})
-	for isLast, chunkCount := false, 0; !isLast; chunkCount++ {
-		require.Less(t, chunkCount, 200, "the copy of 3 chunks does not end")
-		afterChunk.runWhenReached(t, func() {
-			isLast = isComplete
-			d.writer.Close()
-			d.open()
-			d.commit(increment)
-			d.writer.Close()
-			d.open()
-		})
-	}
+	return d, afterChunk
+}
 
-	// Once the application is quiet, the database file alone is complete again.
-	d.writer.Close()
-	f.waitUntil(func() error {
-		if _, err := os.Stat(d.path + "-wal"); err == nil {
-			return errors.New("the WAL remains")
-		}
-		return nil
-	})
-	image, err := os.ReadFile(d.path)
-	require.NoError(t, err)
-	require.Equal(t, d.records[len(d.records)-1].hash, stocksqlite.HashImage(image))
+// commitInShortConnection commits in a connection whose close removes its WAL, and then opens another one.
+func (d *database) commitInShortConnection() {
 	d.open()
 	d.commit(increment)
+	d.writer.Close()
+	d.open()
+}
+
+// The scan is interrupted for over a second, and the agent never runs between the last close and the checks.
+func TestInterruptedCopyLeavesNoWALAfterTheLastClose(t *testing.T) {
+	t.Parallel()
+	d, afterChunk := startSteppedCopy(t)
+	for index := range 6 {
+		afterChunk.runWhenReached(t, func() {
+			if index == 1 {
+				time.Sleep(1100 * time.Millisecond)
+			}
+			d.writer.Close()
+			require.NoFileExists(t, d.path+"-wal")
+			image, err := os.ReadFile(d.path)
+			require.NoError(t, err)
+			require.Equal(t, d.records[len(d.records)-1].hash, stocksqlite.HashImage(image))
+			d.commitInShortConnection()
+		})
+	}
+	afterChunk.disable()
+	d.commit(increment)
 	d.requireEveryCommit()
+}
+
+func TestCopyEndsAlthoughConnectionsCloseBetweenItsChunks(t *testing.T) {
+	t.Parallel()
+	d, afterChunk := startSteppedCopy(t)
+	violation := errors.New("the copy of 3 chunks has not ended after 12")
+	for index := 0; index < 12 && violation != nil; index++ {
+		afterChunk.runWhenReached(t, func() {
+			if afterChunk.isComplete {
+				violation = nil
+			}
+			d.writer.Close()
+			d.commitInShortConnection()
+		})
+	}
+	afterChunk.disable()
+	knownbug.ExpectFailure(t, "v39", "has not ended", violation)
 }
 
 func TestUncapturedPeriodHasTheCommitsThatAPausedAgentMissed(t *testing.T) {

@@ -22,8 +22,6 @@ const (
 	spoolRetryDelay = 20 * time.Millisecond
 	// lockedCheckpointTimeout bounds the wait for the application's checkpoint under the write lock.
 	lockedCheckpointTimeout = time.Second
-	// walRetentionDelay is the time without a commit after which a retained WAL is checkpointed and removed.
-	walRetentionDelay = time.Second
 	// untilWoken is the delay of a capture that has nothing to do.
 	untilWoken time.Duration = -1
 )
@@ -43,10 +41,6 @@ type capture struct {
 	scan *scan
 	// isWritingFence is set while the only possible commit is the agent's own.
 	isWritingFence bool
-	// retainsWAL is set once the application's last closes keep restarting a resync, until the file is quiet.
-	retainsWAL bool
-	// commitTime follows the last commit that was read.
-	commitTime time.Time
 	// isAuditRequested moves the next audit to nextRequestedAuditTime.
 	isAuditRequested       bool
 	nextRequestedAuditTime time.Time
@@ -72,7 +66,6 @@ func (f *follower) runCapture(ctx context.Context) (err error) {
 		f.updateStatus(func() { f.reader, f.walBytes, f.blocksWrites, f.isResyncing = nil, 0, false, false })
 		f.agent.poller.remove(c.polled)
 		c.endScan(fmt.Errorf("the file was closed: %w", cmp.Or(err, ctx.Err())))
-		c.closeRetainedWAL()
 		err = errors.Join(err, c.storeCursor(true), c.reader.Close())
 	}()
 	return c.run(ctx)
@@ -111,12 +104,6 @@ func (c *capture) enterIdle(isQuiet bool) (time.Duration, error) {
 	if !isQuiet {
 		return idleDelay, nil
 	}
-	if c.retainsWAL {
-		if time.Since(c.commitTime) > walRetentionDelay {
-			c.closeRetainedWAL()
-		}
-		return idleDelay, nil
-	}
 	if err := ignoreRetryable(c.storeCursor(false)); err != nil {
 		return 0, err
 	}
@@ -128,17 +115,6 @@ func (c *capture) enterIdle(isQuiet bool) (time.Duration, error) {
 	c.reader.ReleaseBuffers()
 	c.spool.ReleaseBuffer()
 	return max(c.getAuditDelay(), 0), nil
-}
-
-// closeRetainedWAL leaves the WAL to the application's next last close if it fails.
-func (c *capture) closeRetainedWAL() {
-	if !c.retainsWAL {
-		return
-	}
-	c.retainsWAL = false
-	if err := errors.Join(c.spool.Sync(), c.reader.CloseRetainedWAL()); err != nil {
-		c.logger.Warn("cannot checkpoint the WAL that the agent has retained", "cause", err)
-	}
 }
 
 func (c *capture) isPageExpected(page uint32, image []byte) bool {
@@ -181,7 +157,7 @@ func (c *capture) runStep() (delay time.Duration, err error) {
 
 // readCommits spools every commit that the wal-index has now.
 func (c *capture) readCommits() error {
-	c.updateStatus(func() { c.reader.SetWALRetained(c.isCuttingOver || c.retainsWAL) })
+	c.updateStatus(func() { c.reader.SetWALRetained(c.isCuttingOver) })
 	cause, err := c.reader.Refresh()
 	if err != nil {
 		return err
@@ -209,7 +185,7 @@ func (c *capture) readCommit() error {
 	if err != nil {
 		return err
 	}
-	if c.commitTime = transaction.NotAfter; c.isScanningForResync() {
+	if c.isScanningForResync() {
 		return c.stageCommit(transaction)
 	}
 	entry := spool.Entry{Header: spool.Header{Kind: spool.Part, Base: c.state.Base}}

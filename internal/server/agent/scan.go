@@ -23,8 +23,6 @@ const (
 	// After an audit, one that a closed descriptor requests waits for auditPauseFactor times its duration, and minAuditPause.
 	auditPauseFactor = 20
 	minAuditPause    = 10 * time.Second
-	// resyncRestartTimeout is how long missed commits may restart a resync before the reader retains the WAL.
-	resyncRestartTimeout = time.Second
 )
 
 var scanBuffers = sync.Pool{New: func() any { return new([scanChunkBytes]byte) }}
@@ -41,8 +39,7 @@ type scan struct {
 	result       chan<- auditResult
 	nextReadTime time.Time
 	// start is the state at which an audit began.
-	start sourceapi.VerifiedState
-	// startTime includes the earlier attempts of a resync.
+	start     sourceapi.VerifiedState
 	startTime time.Time
 }
 
@@ -77,13 +74,8 @@ func (c *capture) startResync(cause string) {
 	if c.state.Cursor.PageCount != 0 {
 		c.state.Watermark = max(c.state.Watermark, c.agent.clock.Convert(c.reader.GetWatermark()))
 	}
-	next := &scan{nextPage: 1, startTime: time.Now()}
-	if c.isScanningForResync() {
-		next.startTime = c.scan.startTime
-		c.retainsWAL = c.retainsWAL || time.Since(next.startTime) > resyncRestartTimeout
-	}
 	c.endScan(errScanInterrupted)
-	c.scan, c.state.Cursor, c.isAuditRequested = next, walreader.Cursor{}, false
+	c.scan, c.state.Cursor, c.isAuditRequested = &scan{nextPage: 1}, walreader.Cursor{}, false
 	c.appendEntry(spool.Entry{Header: spool.Header{Kind: spool.StateOnly, Base: c.state.Base}})
 	c.updateStatus(func() { c.isResyncing = true })
 }

@@ -39,7 +39,7 @@ func (r *rawIndexState) decode() (wal.IndexState, bool) {
 //   - A reader slot from 1 up prevents a restart of the WAL. With an unused mark it allows every checkpoint.
 //   - Slot 0 prevents checkpoints. So it allows one restart, of frames that were checkpointed before.
 //
-// Only a cutover and a resync that cannot end otherwise take the liveness lock and a lock on the database file. Those disable the checkpoint
+// Only a cutover takes the liveness lock and a lock on the database file. Those disable the checkpoint
 // at the application's last close, after which the database file alone is expected to be complete.
 type sharedIndex struct {
 	file    *os.File

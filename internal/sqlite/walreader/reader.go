@@ -1,5 +1,5 @@
 // Package walreader reads the commits of a SQLite database in WAL mode while an unmodified application writes it.
-// It reads through no connection, and changes only the fence of a cutover. docs/internals/capture.md explains the method.
+// It opens no connection, and writes only the fence of a cutover. docs/internals/capture.md explains the method.
 package walreader
 
 import (
