@@ -40,6 +40,7 @@ var requiredFeatures = []string{
 	"uncaptured period", "cut-over tenant", "watermark_record", "mark", "restore record", "lineage",
 	"limits", "inherited limits", "fork slot", "archive size", "purged tenant", "purge_notice",
 	"agent_tokens", "audit_object", "usage_checkpoint", "usage_summary", "verification_record",
+	"link to a source", "pending rewrites", "log_inventory",
 }
 
 type generator struct {
@@ -159,6 +160,19 @@ func (g *generator) writeUncompactedHistory() {
 	g.insertRows("shared", 2)
 	g.tenants["shared"].Expiring = true
 
+	g.requireSuccess(g.admin.ForkTenant(ctx, "archived", "reset", chain.AtTxid(4)))
+	g.recordState("reset")
+	g.requireSuccess(g.admin.ResetFork(ctx, "reset", chain.AtTxid(3)))
+	g.recordState("reset")
+	g.requireSuccess(g.admin.SyncTenant(ctx, "reset"))
+	g.requireSuccess(g.admin.CompactTenant(ctx, "reset"))
+
+	// The move passes on a write that takes no txid.
+	g.createTenant("rewritten", "node-1", adminapi.CreateRequest{})
+	g.insertRows("rewritten", 1)
+	g.requireSuccess(g.admin.ExecuteSQL(ctx, "rewritten", "UPDATE items SET payload = payload"))
+	g.requireSuccess(g.admin.MoveTenant(ctx, "rewritten", "node-2"))
+
 	// This restore switches, so its txid is the base of a generation with reason rewind.
 	g.createTenant("switched", "node-2", adminapi.CreateRequest{})
 	g.commitSQL("switched", "INSERT INTO items(payload) VALUES (hex(zeroblob(150000)))")
@@ -244,6 +258,8 @@ func listFeatures(report inspect.Report) []string {
 		addIf(len(content.Pins) > len(content.ListForkPins()), "mark")
 		addIf(len(content.Restores) > 0, "restore record")
 		addIf(content.Lineage != nil, "lineage")
+		addIf(slices.ContainsFunc(content.GetLineage().Links, func(link manifest.Link) bool { return link.HasSourceTxid }), "link to a source")
+		addIf(content.PendingRewrites.Changes != nil, "pending rewrites")
 		addIf(content.Limits.MaxSizeBytes > 0, "limits")
 		addIf(content.Limits.InheritsMaxSize, "inherited limits")
 		addIf(len(content.ForkSlots) > 0, "fork slot")
