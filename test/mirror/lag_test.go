@@ -2,6 +2,7 @@ package mirror_test
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/store/layout"
 	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 	"bilberry.dev/bilberry/internal/tools/devcluster"
 )
 
@@ -76,5 +78,28 @@ func TestDeletedTenantThatTheOriginalHasLostExpiresInTheMirror(t *testing.T) {
 			assert.False(t, strings.HasPrefix(key, layout.Segment.FormatKey(deleted)), key)
 		}
 		require.NoError(t, verifyState(t.Context(), target, live, f.histories[live][1]))
+	})
+}
+
+func TestDeletedTenantWithAMarkThatTheOriginalHasLostExpiresInTheMirror(t *testing.T) {
+	f := startFixture(t, devcluster.Options{NodeCount: 1})
+	f.createTenant("deleted")
+	f.compactTenants("deleted")
+	f.requireSuccess(f.admin.CreateMark(t.Context(), "deleted", adminapi.MarkRequest{Name: "release"}))
+	f.requireSuccess(f.admin.UpdateSettings(t.Context(), "deleted", adminapi.TenantSettings{Retention: "1h"}))
+	f.requireSuccess(f.admin.DeleteTenant(t.Context(), "deleted"))
+	require.NoError(t, f.Nodes[0].Stop())
+	f.mirrorOnce()
+	original, mirrored := readImage(t, f.openSource()), readImage(t, f.openTarget())
+	runInMemory(t, "emptied bucket", func(t *testing.T) {
+		source, target := original.load(t), mirrored.load(t)
+		require.NoError(t, source.Delete(t.Context(), slices.DeleteFunc(source.Keys(), layout.ClusterRecord.Matches)...))
+		running, _ := startFollower(t, source, target, mirror.Options{Grace: time.Minute})
+		time.Sleep(70 * time.Minute)
+		var violation error
+		if running.GetStatus().SourceBehindCount > 0 {
+			violation = errors.New("the tenant has outlasted its retention")
+		}
+		knownbug.ExpectFailure(t, "w313", "outlasted its retention", violation)
 	})
 }
