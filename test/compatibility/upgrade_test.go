@@ -5,7 +5,6 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -154,13 +153,7 @@ func (c loadedCluster) requireCompleteUpgrade() {
 
 // requireRefusedMarkDryRun requires that one tenant's owner is upgraded, and another node is not.
 func (c loadedCluster) requireRefusedMarkDryRun(binary string) {
-	var names string // A node of format 4 cannot list its tenants for --all.
-	for _, tenant := range c.tenants {
-		names += tenant.name + "\n"
-	}
-	namesPath := filepath.Join(c.t.TempDir(), "names")
-	require.NoError(c.t, os.WriteFile(namesPath, []byte(names), 0o600))
-	command := exec.CommandContext(c.t.Context(), binary, "fleet", "mark", "before", "--names", namesPath, "--dry-run")
+	command := exec.CommandContext(c.t.Context(), binary, "fleet", "mark", "before", "--all", "--dry-run")
 	command.Env = []string{"BILBERRY_URL=" + c.Nodes[0].URL, "BILBERRY_TOKEN=" + c.Info.AdminToken}
 	output, err := command.CombinedOutput()
 	require.Error(c.t, err)

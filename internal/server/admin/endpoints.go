@@ -74,7 +74,7 @@ func (h *Handler) listTenantEndpoints() []gateway.Endpoint {
 func (h *Handler) listClusterEndpoints() []gateway.Endpoint {
 	return []gateway.Endpoint{
 		{Pattern: "GET /v1/tenants", Name: "list_tenants", Role: viewer, Serve: h.serveTenantList,
-			Query: []string{"cursor", "limit", "include_deleted", "prefix", "search", "node", "state", "sort"}},
+			Query: []string{"cursor", "limit", "include_deleted", "prefix", "fresh", "search", "node", "state", "sort"}},
 		{Pattern: "GET /v1/nodes", Name: "list_nodes", Role: viewer, Query: []string{"cursor", "limit"}, Serve: h.serveNodeList},
 		{Pattern: "POST /v1/nodes/{node}/drain", Name: "drain", Role: admin, Serve: h.serveDrain},
 		{Pattern: "POST /v1/nodes/{node}/remove", Name: "remove_node", Role: admin, Body: gateway.JSONBody, Serve: h.serveRemoveNode},

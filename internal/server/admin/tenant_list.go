@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"bilberry.dev/bilberry/internal/backup/mirror"
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/control/listing"
 	"bilberry.dev/bilberry/internal/server/gateway"
@@ -23,6 +24,9 @@ func (h *Handler) serveTenantList(c *gateway.Call) error {
 	if err != nil {
 		return err
 	}
+	if err := h.waitForListingIfRequested(c); err != nil {
+		return err
+	}
 	cursor, prefix := c.Query.Get("cursor"), c.Query.Get("prefix")
 	if prefix != "" && catalog.ValidateName(prefix) != nil { // Every prefix of a name is a valid name.
 		return c.WriteJSON(http.StatusOK, adminapi.TenantList{})
@@ -32,6 +36,18 @@ func (h *Handler) serveTenantList(c *gateway.Call) error {
 	}).listWithPrefix(cursor, prefix)
 	tenants = slices.DeleteFunc(tenants, func(tenant adminapi.TenantEntry) bool { return tenant.DeletedAt != nil && !includeDeleted })
 	return c.WriteResult(adminapi.TenantList{Tenants: tenants, NextCursor: next}, err)
+}
+
+// waitForListingIfRequested makes the pages of a call with fresh=true include every tenant that was created before the first.
+func (h *Handler) waitForListingIfRequested(c *gateway.Call) error {
+	if isFresh, err := c.GetBoolParameter("fresh"); err != nil || !isFresh || c.Query.Get("cursor") != "" {
+		return err
+	}
+	store, err := h.backend.OpenStore(c.GetContext())
+	if err == nil {
+		_, err = mirror.WaitForFreshListing(c.GetContext(), store)
+	}
+	return err
 }
 
 func (h *Handler) serveTenantQuery(c *gateway.Call) error {

@@ -18,6 +18,7 @@ paths:
         - &limit {$ref: "#/components/parameters/limit"}
         - &include_deleted {$ref: "#/components/parameters/include_deleted"}
         - {name: prefix, in: query, description: Only names that start with it., schema: {type: string}}
+        - {name: fresh, in: query, description: Wait until the store's listing shows every earlier creation., schema: {type: boolean}}
         - name: search
           in: query
           description: Any part of a name, in any case. With search, node, state or sort, the owners list their live tenants without the store, with size_bytes, lag_seconds and protected, and limit may be 10,000.

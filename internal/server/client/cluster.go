@@ -19,7 +19,19 @@ func (c *Client) ListTenants(ctx context.Context, includeDeleted bool) ([]admina
 
 // FindTenants is ListTenants for the names that start with prefix.
 func (c *Client) FindTenants(ctx context.Context, prefix string, includeDeleted bool) ([]adminapi.TenantEntry, error) {
-	query := url.Values{"limit": {"1000"}, "include_deleted": {strconv.FormatBool(includeDeleted)}}
+	return c.findStoredTenants(ctx, prefix, url.Values{"include_deleted": {strconv.FormatBool(includeDeleted)}})
+}
+
+// FindEveryLiveTenant is FindTenants with a result that a stale listing of the store cannot shorten.
+func (c *Client) FindEveryLiveTenant(ctx context.Context, prefix string) ([]adminapi.TenantEntry, error) {
+	if list, err := c.QueryTenants(ctx, adminapi.TenantQuery{Prefix: prefix, Sort: "name"}, 0); err != nil || len(list.MissingNodes) == 0 {
+		return list.Tenants, err
+	}
+	return c.findStoredTenants(ctx, prefix, url.Values{"fresh": {"true"}})
+}
+
+func (c *Client) findStoredTenants(ctx context.Context, prefix string, query url.Values) ([]adminapi.TenantEntry, error) {
+	query.Set("limit", "1000")
 	if prefix != "" {
 		query.Set("prefix", prefix)
 		query.Set("limit", "100") // The node reads this many manifests for a page, however few names match.

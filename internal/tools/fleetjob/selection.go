@@ -66,15 +66,9 @@ func (r *Runner) resolveNames(ctx context.Context, names []string) (tenants []Te
 	return tenants, nil
 }
 
-// listTenants asks the owners, because the bucket's listing may lack a tenant.
 func (r *Runner) listTenants(ctx context.Context, prefix string) (tenants []Tenant, _ error) {
 	entries, err := retryCall(ctx, r, func(cluster *client.Client) ([]adminapi.TenantEntry, error) {
-		list, err := cluster.QueryTenants(ctx, adminapi.TenantQuery{Prefix: prefix, Sort: "name"}, 0)
-		if err == nil && len(list.MissingNodes) > 0 {
-			err = failure.Errorf(failure.Unavailable, "no tenant was changed, because the selection may lack tenants of %s; "+
-				"see `bilberry node list`, or select with --names", strings.Join(list.MissingNodes, ", "))
-		}
-		return list.Tenants, err
+		return cluster.FindEveryLiveTenant(ctx, prefix)
 	})
 	if err == nil && len(entries) == 0 {
 		err = failure.Errorf(failure.TenantNotFound, "no live tenant has a name that starts with %q", prefix)
