@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -89,6 +90,8 @@ type Reader struct {
 	transaction    Transaction
 	pause          *writePause
 	retainsWAL     bool
+	// readOnlyOpenCount, if not nil, is a databaseOpenCount at which no process had the database file open for writing.
+	readOnlyOpenCount atomic.Pointer[uint64]
 }
 
 // Open continues after cursor, all of whose later commits were made after watermark. It calls wake, which must not

@@ -107,7 +107,7 @@ func (r *Reader) refreshHead() error {
 func (r *Reader) settle(start time.Time) error {
 	if r.index == nil {
 		// The events must follow the test, because a hidden connection writes the database file at its close.
-		if err := errors.Join(r.checkNoConnection(), r.watcher.ReadEvents()); err != nil {
+		if err := errors.Join(r.checkNoWriter(), r.watcher.ReadEvents()); err != nil {
 			return err
 		}
 	}
@@ -190,10 +190,11 @@ func (r *Reader) readFirstHead() (wal.IndexHeader, error) {
 		lockType, err := r.getConnectionLock()
 		return lockType == unix.F_UNLCK, err
 	})
+	if err == nil && !isDone {
+		err = r.checkNoWriter()
+	}
 	if err != nil {
 		return wal.IndexHeader{}, err
-	} else if !isDone {
-		return wal.IndexHeader{}, ErrBusy
 	}
 	if index == nil {
 		if err = r.watcher.watchWALWrites(r.events, true); errors.Is(err, fs.ErrNotExist) {
@@ -201,7 +202,7 @@ func (r *Reader) readFirstHead() (wal.IndexHeader, error) {
 		}
 		// A connection takes its lock before it opens the WAL, so either this test or the watch detects it.
 		if err == nil {
-			err = r.checkNoConnection()
+			err = r.checkNoWriter()
 		}
 		if err != nil {
 			return wal.IndexHeader{}, err

@@ -199,22 +199,26 @@ func (r *Reader) GetWatermark() time.Time {
 // pollClosedDatabase advances the time of a suspended reader without a live wal-index. No event announces
 // a connection whose WAL is in another directory.
 func (r *Reader) pollClosedDatabase() {
-	start, isClosed, timeline := time.Now(), false, &r.timeline
+	start, isUnpolled, timeline := time.Now(), false, &r.timeline
+	var lockType int16
+	var err error
 	timeline.update(func() {
-		if timeline.isSuspended && !timeline.isIndexLiveLocked(r.events) {
-			lockType, err := getForeignLock(r.database, sharedRange)
-			if isClosed = err == nil && lockType == unix.F_UNLCK; !isClosed {
-				r.events.wake()
-			}
+		if isUnpolled = timeline.isSuspended && !timeline.isIndexLiveLocked(r.events); isUnpolled {
+			lockType, err = getForeignLock(r.database, sharedRange)
 		}
 	})
-	if isClosed && r.watcher.ReadEvents() == nil {
-		timeline.update(func() {
-			if timeline.isSuspended {
-				timeline.advanceLocked(start, r.events)
-			}
-		})
+	if !isUnpolled {
+		return
 	}
+	if err != nil || r.watcher.ReadEvents() != nil || lockType != unix.F_UNLCK && !r.areDescriptorsKnownReadOnly() {
+		r.events.wake()
+		return
+	}
+	timeline.update(func() {
+		if timeline.isSuspended {
+			timeline.advanceLocked(start, r.events)
+		}
+	})
 }
 
 func (r *Reader) pollWatermark(readTime time.Time) time.Time {

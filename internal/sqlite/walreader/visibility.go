@@ -13,10 +13,11 @@ import (
 //
 //   - A process uses the mapped wal-index. Its shared lock on the database file excludes an exclusive connection,
 //     and every other one publishes its commits in that index.
-//   - No process has a lock on the database file, which every connection in WAL mode holds until its close.
-//     The WAL file then decides what is committed, since the next connection recovers it.
+//   - No process has a lock on the database file, which every connection in WAL mode holds until its close,
+//     or none has it open for writing. The WAL file then decides what is committed, since the next connection recovers it.
 //
-// A lock without a live wal-index belongs to a connection that is opening or closing, or whose commits are hidden.
+// A lock without a live wal-index belongs to a connection that is opening or closing, whose commits are hidden,
+// or that may not write the -shm file and reads through a private wal-index.
 
 const (
 	hiddenWALCause = "a connection's WAL was not visible"
@@ -26,6 +27,9 @@ const (
 
 var (
 	errHiddenWAL = newRefusal("a connection has it open without a -wal and -shm file beside this path, which hides its commits; " +
+		"mount its whole directory into the container instead of the file alone, and open it by no other hard link")
+	errUnusedIndex = newRefusal("a connection has it open without using the -shm file beside this path, and a process can write it, " +
+		"which may hide commits; let a reader write that -shm file or open it with mode=ro, and for a writer " +
 		"mount its whole directory into the container instead of the file alone, and open it by no other hard link")
 	errUnlockedWriter = newRefusal("a process has its WAL open without SQLite's locks, as with the VFS unix-dotfile or unix-none, " +
 		"so a fence would not stop it; close that connection, or use the default VFS")
@@ -56,7 +60,7 @@ func (r *Reader) checkIndex(events fileEvents, isObsolete bool) (indexStatus, er
 		return indexLive, nil
 	}
 	if !isObsolete {
-		if err = r.checkNoConnection(); err != nil {
+		if err = r.checkNoWriter(); err != nil {
 			return 0, err
 		}
 	}
@@ -130,12 +134,39 @@ func (r *Reader) getConnectionLock() (int16, error) {
 	return getForeignLock(r.database, sharedRange)
 }
 
-// checkNoConnection returns ErrBusy while a process has a lock on the database file.
-func (r *Reader) checkNoConnection() error {
-	if lockType, err := r.getConnectionLock(); err != nil || lockType == unix.F_UNLCK {
+// checkNoWriter returns ErrBusy while a process has a lock on the database file, unless no connection can write.
+func (r *Reader) checkNoWriter() error {
+	lockType, err := r.getConnectionLock()
+	if err != nil || lockType == unix.F_UNLCK {
 		return err
 	}
+	// A reader with a private wal-index needs a -wal file.
+	if lockType == unix.F_RDLCK && r.log != nil {
+		if isReadOnly, _ := r.testDescriptorsReadOnly(); isReadOnly { // refuseHiddenConnection reports the error.
+			return nil
+		}
+	}
 	return ErrBusy
+}
+
+// testDescriptorsReadOnly reports whether no process has the database file open for writing, by any path.
+// The lease of that test delays a concurrent open, so its result is kept until the file is opened again.
+func (r *Reader) testDescriptorsReadOnly() (bool, error) {
+	if err := r.watcher.ReadEvents(); err != nil || r.areDescriptorsKnownReadOnly() {
+		return err == nil, err
+	}
+	openCount := r.events.databaseOpenCount.Load()
+	if isOpen, err := isOpenForWriting(r.database); err != nil || isOpen {
+		return false, err
+	}
+	r.readOnlyOpenCount.Store(&openCount)
+	return true, nil
+}
+
+// areDescriptorsKnownReadOnly is the kept result of testDescriptorsReadOnly, as of the delivered events. It is safe for concurrent use.
+func (r *Reader) areDescriptorsKnownReadOnly() bool {
+	openCount := r.readOnlyOpenCount.Load()
+	return openCount != nil && *openCount == r.events.databaseOpenCount.Load()
 }
 
 // refuseHiddenConnection names the connection that has kept the reader busy, or returns nil.
@@ -152,9 +183,21 @@ func (r *Reader) refuseHiddenConnection() error {
 	if isUsed, err := isIndexFileUsed(r.path + indexSuffix); err != nil || isUsed {
 		return err
 	}
+	refusal := errHiddenWAL
+	if r.log != nil {
+		switch isReadOnly, err := r.testDescriptorsReadOnly(); {
+		case isReadOnly:
+			return nil
+		case err != nil:
+			refusal = newRefusal("a connection has it open without using the -shm file beside this path, and the agent cannot test "+
+				"whether it can write (%v); run the agent as the owner of the file, or let that connection write that -shm file", err)
+		default:
+			refusal = errUnusedIndex
+		}
+	}
 	// If the connection is killed, no write to the database file shows that it has made commits.
 	r.Rescan(hiddenWALCause)
-	return errHiddenWAL
+	return refusal
 }
 
 func isIndexFileUsed(path string) (bool, error) {

@@ -28,12 +28,17 @@ func (r *replica) connect(statements ...string) *stocksqlite.Connection {
 	return stocksqlite.Open(r.t, stocksqlite.Python, r.path, statements...)
 }
 
-func (r *replica) requireRefusal(expectedText string) {
-	r.t.Helper()
+func (r *replica) refreshUntilNotBusy() error {
 	_, err := r.Refresh()
 	for deadline := time.Now().Add(time.Minute); errors.Is(err, ErrBusy) && time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
 		_, err = r.Refresh()
 	}
+	return err
+}
+
+func (r *replica) requireRefusal(expectedText string) {
+	r.t.Helper()
+	err := r.refreshUntilNotBusy()
 	require.ErrorContains(r.t, err, expectedText)
 	require.Equal(r.t, failure.InvalidRequest, failure.CodeOf(err))
 }

@@ -65,6 +65,8 @@ type subscription struct {
 	isPendingWrite bool
 	// walUseCount increases whenever the -wal file is opened or closed.
 	walUseCount atomic.Uint64
+	// databaseOpenCount increases whenever the database file is opened, by any path.
+	databaseOpenCount atomic.Uint64
 	// unexplainedWriteTime precedes every write to the database file that is not known to be a checkpoint's, or is zero.
 	unexplainedWriteTime time.Time
 	wake                 func()
@@ -314,6 +316,9 @@ func (s *subscription) recordWALUse(isOpen bool) {
 }
 
 func (w *Watcher) deliverDatabaseEvent(target *subscription, mask uint32) {
+	if mask&unix.IN_OPEN != 0 {
+		target.databaseOpenCount.Add(1)
+	}
 	neededAudit := target.descriptors.needsAudit
 	if target.descriptors.recordDatabaseEvent(mask); target.descriptors.needsAudit && !neededAudit {
 		target.wake()
