@@ -4,7 +4,7 @@ A revert, a table restore and a diff script each guessed from an index's trigger
 
 ## The rule
 
-The entries that a row should have are those that its `INSERT` triggers write, or without them those that a rebuild reads. They are derived in a temporary table with the index's tokenizer, and are trusted only where the real index has exactly them. `sqlite/searchindex` compares the two by additive checksums of rows, or of term occurrences from `fts5vocab`. `UPDATE` and `DELETE` triggers are never run, so their order and direction do not matter.
+The entries that a row should have are those that its `INSERT` triggers write, or without them those that a rebuild reads. They are derived in a temporary table with the index's tokenizer, and are trusted only where the real index has exactly them. `sqlite/searchindex` compares the two by additive checksums of rows, or of term occurrences from `fts5vocab`. `UPDATE` and `DELETE` triggers are never run, so their order and direction do not matter. A trigger that selects its own row reads it from the derived rows.
 
 | Call | What it checks |
 |-|-|
@@ -27,7 +27,7 @@ The entries that a row should have are those that its `INSERT` triggers write, o
 
 A revert scans the terms of both past states before the write lock: 2.5 s of CPU time for 13 MB of text in 3,000 rows. An index that stores its rows is read only at the reverted rowids, unless `table` is set or SQLite chooses its rowids.
 
-Under the lock, up to 1,000 phrase searches and the token counts show that no later commit has written the reverted documents. They would miss a direct write that only permutes parts of 512 bytes. With more text, `detail` other than `full`, or `columnsize=0`, the live index is scanned under the lock. A rebuild, and a restore of a table whose index is not its own content's, tokenize the table once more under it.
+Before the lock, a revert of more than 16 documents also scans the live index if later commits have written it. Under the lock, an equal hash of the `_data` table shows that the last scan still holds. Otherwise, and first for 16 documents or fewer, up to 1,000 phrase searches and the token counts show that no later commit has written the reverted documents. They would miss a direct write that only permutes parts of 512 bytes. With more text, `detail` other than `full`, or `columnsize=0`, the live index is scanned under the lock. A rebuild, and a restore of a table whose index is not its own content's, tokenize the table once more under it.
 
 ## Refusals
 

@@ -23,6 +23,7 @@ type TablePair struct {
 	droppedColumns []int
 	// hasSameLayout is set if equal records are equal rows.
 	hasSameLayout bool
+	isAutoVacuum  bool
 	// leafDepths keeps frontier.leafDepth for later pages.
 	leafDepths [sideCount]atomic.Uint32
 }
@@ -34,6 +35,9 @@ func (p *TablePair) getSide(side int) *Table { return [sideCount]*Table{p.Before
 
 // HasSameRoot reports whether both tables have one root page, as after ALTER TABLE.
 func (p *TablePair) HasSameRoot() bool { return p.Before.rootPage == p.After.rootPage }
+
+// MayMoveRoot reports whether the drop of another table or index can give p another root page, as with auto_vacuum.
+func (p *TablePair) MayMoveRoot() bool { return p.isAutoVacuum }
 
 // HasPassedName reports whether p.Before has been renamed to another of pairs, so that p.After only has its name.
 func (p *TablePair) HasPassedName(pairs []*TablePair) bool {
@@ -118,6 +122,7 @@ func pairTables(from, to *state) (pairs []*TablePair) {
 			(after.VirtualTable == "" || from.findDefinition(before.VirtualTable) == to.findDefinition(after.VirtualTable)) {
 			if matched := matchColumns(before, after); matched.hasSameKey() {
 				pair, isPaired[before] = matched, true
+				pair.isAutoVacuum = to.header.HasPointerMap
 				pair.hasSameLayout = pair.hasSameLayout && from.header.UsableSize == to.header.UsableSize
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/ncruces/go-sqlite3"
+	"github.com/zeebo/xxh3"
 
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 )
@@ -69,4 +70,16 @@ func splitPhrases(text []byte) (phrases []engine.Value, isSplit bool) {
 		text = text[length:]
 	}
 	return phrases, true
+}
+
+// HashSegments returns a hash of the stored form of t, an FTS5 table. Two states with equal hashes have equal entries.
+// It reads the whole index, but decodes none of it.
+func (t *Table) HashSegments() uint64 {
+	var buffer []byte
+	hasher := xxh3.New()
+	t.query("SELECT id, block FROM "+t.database+"."+sqlite3.QuoteIdentifier(t.name+"_data")+" ORDER BY id", func(row []engine.Value) {
+		buffer = appendValues(buffer[:0], row)
+		_, _ = hasher.Write(buffer) // It has no error.
+	})
+	return hasher.Sum64()
 }

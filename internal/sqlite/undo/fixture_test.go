@@ -55,6 +55,8 @@ type tenant struct {
 func openTenant(t *testing.T, options enginetest.Options, transactions ...string) *tenant {
 	options.Limits.QueryTimeout, options.Limits.TransactionTimeout = time.Hour, time.Hour
 	d := &tenant{t: t, fixture: enginetest.Open(t, options)}
+	// Package testing keeps the cleanup functions of a finished test reachable, and through the fixture's hook they refer to d.
+	t.Cleanup(func() { d.images = nil })
 	d.session = d.fixture.OpenSession(t)
 	d.fixture.SetHooks(enginetest.Hooks{Append: func(record chain.Record) error {
 		d.mutex.Lock()

@@ -141,10 +141,15 @@ func (r *revert) findForeignKeyFailures(checks []*foreignKeyCheck) (failures []r
 		if failures = append(failures, r.findAdoptingParents(c)...); c.child == nil {
 			continue
 		}
+		restored := "SELECT k.id FROM " + c.child.keys + " k" + child + c.child.buildLiveMatch("c") + " WHERE k.reason ISNULL AND k.operation != 'insert' AND "
 		if mask := c.child.findMask(c.ChildColumns); c.child.pending.Inserted > 0 || c.child.updatedMask&mask != 0 {
-			failures = append(failures, r.findFailure(c.child, assignment, fmt.Sprint("SELECT k.id FROM ", c.child.keys, " k", child,
-				c.child.buildLiveMatch("c"), " WHERE k.reason ISNULL AND k.operation != 'insert' AND k.mask & ", mask, " AND (",
+			failures = append(failures, r.findFailure(c.child, assignment, fmt.Sprint(restored, "k.mask & ", mask, " AND (",
 				c.buildIsOrphan(), " OR ", c.buildHasOtherParent(), " OR ", r.buildHasReplacedParent(c), ")"))...)
+		}
+		// A child that took the key of a deleted one is staged as its update, and its equal reference may mean another parent.
+		if references := findFollowedKey(r.keys, childSide, c.ForeignKey); references != nil && c.child.pending.Updated > 0 && len(failures) == 0 {
+			failures = r.findFailure(c.child, assignment, restored+"("+joinNames("+c.", c.ChildColumns)+") IN ("+references.selectKeys()+
+				" WHERE former_hash NOTNULL AND latest_hash NOTNULL) AND "+r.buildHasReplacedParent(c))
 		}
 	}
 	return failures

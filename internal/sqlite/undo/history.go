@@ -71,6 +71,8 @@ type historyScan struct {
 	// followedStages and followedKeys are what the commits are compared for.
 	followedStages []*stage
 	followedKeys   []*followedKey
+	// droppedKeys are followed again once a table has the name of theirs.
+	droppedKeys []*followedKey
 	// current is the state up to which the commits have been compared.
 	current *replayedState
 	// stored is the base of current, unless that is the last reverted commit.
@@ -102,14 +104,14 @@ func (r *revert) newHistoryScan(history History, skippingOption string) *history
 func (h *historyScan) start() {
 	if h.isNeeded() {
 		h.followParents()
-		h.followedStages, h.followedKeys, h.leaves = h.stages, h.keys, nil
+		h.followedStages, h.followedKeys, h.droppedKeys, h.leaves = h.stages, h.keys, nil, nil
 		h.setBase(h.after.pages)
 	}
 }
 
 // compareRange follows keys through the reverted commits.
 func (h *historyScan) compareRange(keys []*followedKey) {
-	if h.followedKeys, h.leaves = keys, nil; len(keys) > 0 {
+	if h.followedKeys, h.droppedKeys, h.leaves = keys, nil, nil; len(keys) > 0 {
 		h.setBase(h.before.pages)
 		h.compareThrough(h.after.getTxid())
 	}
@@ -363,11 +365,11 @@ func (h *historyScan) markLeafChanges(changes [][]rowdiff.Change, commit loggedC
 		h.checkIncompleteRewrites(t, commit)
 	}
 	for index, p := range h.followedKeys {
-		rewrites := commit.findRewrites(p.table)
-		for _, change := range changes[len(h.followedStages)+index] {
-			p.addChange(change, commit.position.Txid, rewrites)
-		}
-		p.finishCommit(commit)
+		p.addCommit(commit, false, func(visit func(rowdiff.Change)) {
+			for _, change := range changes[len(h.followedStages)+index] {
+				visit(change)
+			}
+		})
 	}
 }
 
@@ -404,24 +406,13 @@ func (h *historyScan) compareStates(next chain.PageSource, commit loggedCommit) 
 		default:
 			h.markLaterChanges(t, diff, pair, next)
 		}
-		h.checkConversion(t, diff, pair, commit)
-		if h.checkIncompleteRewrites(t, commit); mayBeCopied(commit.changes, t.name, pairs) {
+		isCopied := mayBeCopied(commit.changes, pair, pairs)
+		h.checkConversion(t, diff, pair, commit, isCopied)
+		if h.checkIncompleteRewrites(t, commit); isCopied {
 			h.markUnverified(t, txid)
 		}
 	}
-	h.followedKeys = slices.DeleteFunc(slices.Clone(h.followedKeys), func(p *followedKey) bool {
-		pair := p.followSchema(pairs)
-		if pair == nil {
-			p.events.flush()
-			return true
-		}
-		if followedPairs = append(followedPairs, pair); diff.MayDiffer(pair) {
-			rewrites := commit.findRewrites(p.table)
-			h.visitChanges(diff, pair, func(change rowdiff.Change) { p.addChange(change, txid, rewrites) })
-		}
-		p.finishCommit(commit)
-		return false
-	})
+	followedPairs = append(followedPairs, h.followKeys(diff, next, commit)...)
 	if !slices.ContainsFunc(h.followedStages, (*stage).isSpatial) {
 		h.leaves = diff.NewLeafComparer(followedPairs)
 	}

@@ -190,3 +190,21 @@ func TestUndoShowsALaterOneThatItHasReplacedAParent(t *testing.T) {
 		}
 	}
 }
+
+func TestRangeRevertGivesNoReplacedChildToAnotherParent(t *testing.T) {
+	t.Parallel()
+	for _, definition := range parentDefinitions {
+		for name, c := range map[string]struct{ later, table, expected string }{
+			"no conflict":    {"CREATE TABLE other(a)", "", "'bob' 'bob'"},
+			"parent skipped": {"UPDATE p SET version = 1", "", "'eve' 'eve'"},
+			"child only":     {"CREATE TABLE other(a)", "c", "'eve' 'eve'"},
+		} {
+			const insertion = "INSERT INTO c SELECT code, serial FROM p"
+			d := openTenant(t, enginetest.Options{}, "CREATE TABLE p"+definition+"; CREATE TABLE c(code REFERENCES p(code), serial); INSERT INTO p(code, serial) VALUES (1, 'bob');"+insertion,
+				"DELETE FROM c; DELETE FROM p", "INSERT INTO p(code, serial) VALUES (1, 'eve')", insertion, c.later)
+			_, err := d.revertRange(2, 4, adminapi.RevertRequest{OnConflict: adminapi.OnConflictSkip, Table: c.table})
+			require.NoError(t, err)
+			require.Equal(t, c.expected, d.query("SELECT c.serial, p.serial FROM c JOIN p USING (code)"), "%s: %s", name, definition)
+		}
+	}
+}

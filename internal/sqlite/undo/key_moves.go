@@ -15,10 +15,14 @@ type keyMoves struct {
 	stage *stage
 	// members takes the bounds of a commitlog.KeyRange of the group.
 	members batch
+	// isRange is set if several commits are reverted, so that another one may have filled a vacated key.
+	isRange bool
 
 	// The rest describes the current commit. keys has the rows that it has deleted or inserted.
 	counts commitlog.RowCounts
 	keys   []int64
+	// inPlaceCount is the number of its changed rows that have provably kept their keys.
+	inPlaceCount uint64
 	// valueHashes has the other columns of the deleted rows, and then those of the inserted ones.
 	valueHashes [2][]int64
 }
@@ -27,12 +31,14 @@ type keyMoves struct {
 func (r *revert) linkMovedRows(history History, stages []*stage) {
 	var keys []*followedKey
 	for _, t := range stages {
-		p := &followedKey{table: t.name, moves: &keyMoves{stage: t, members: batch{
+		p := &followedKey{table: t.name, moves: &keyMoves{stage: t, isRange: r.after.getTxid() > r.before.getTxid()+1, members: batch{
 			session: r.session, prefix: "INSERT OR IGNORE INTO " + t.links + " SELECT 'key', 0, k.id FROM (VALUES ",
 			suffix: ") v CROSS JOIN " + t.keys + " k ON k." + t.getListedKey() + " BETWEEN v.column1 AND v.column2",
 		}}}
 		for _, column := range t.key {
-			p.columns = append(p.columns, column.name)
+			if !t.hasHiddenRowID {
+				p.columns = append(p.columns, column.name)
+			}
 		}
 		keys = append(keys, p)
 	}
@@ -53,21 +59,21 @@ func (r *revert) linkMovedRows(history History, stages []*stage) {
 
 // mayOccurIn reports whether a commit with row counts may have moved a staged row.
 func (m *keyMoves) mayOccurIn(changes commitlog.Changes) bool {
-	return m.stage.hasBothHalves() && findCounts(changes, m.stage.name).Updated > 0 || m.isPermuted(changes)
+	return findCounts(changes, m.stage.name).Updated > 0 &&
+		(m.isRange || m.stage.hasBothHalves() || hasReplacedKeys(findRewrites(changes.Rewrites, m.stage.name)))
 }
 
-// isPermuted reports whether rows have taken the keys of others, although none was inserted.
-func (m *keyMoves) isPermuted(changes commitlog.Changes) bool {
-	counts := findCounts(changes, m.stage.name)
-	return counts.Inserted == 0 && counts.Updated > 0 &&
-		slices.ContainsFunc(findRewrites(changes.Rewrites, m.stage.name).Ranges, func(keys commitlog.KeyRange) bool { return keys.IsReplaced })
+func hasReplacedKeys(rewrites commitlog.Rewrites) bool {
+	return slices.ContainsFunc(rewrites.Ranges, func(keys commitlog.KeyRange) bool { return keys.IsReplaced })
 }
 
-func (m *keyMoves) addChange(change rowdiff.Change) {
+func (m *keyMoves) addChange(change rowdiff.Change, rewrites *commitlog.Rewrites) {
 	side, row, table := 0, change.Before, change.Table.Before
 	switch change.Operation {
 	case rowdiff.Update:
-		m.counts.Updated++
+		if m.counts.Updated++; !mayBeReplaced(change, rewrites) {
+			m.inPlaceCount++
+		}
 		return
 	case rowdiff.Insert:
 		side, row, table = 1, change.After, change.Table.After
@@ -86,27 +92,34 @@ func (m *keyMoves) addChange(change rowdiff.Change) {
 	}
 }
 
-// isMoved reports whether the deletions and insertions of a commit may be updates of keys. An in-place restore has none.
+// isMoved reports whether a commit may have updated keys. An in-place restore has not.
 func (m *keyMoves) isMoved(commit loggedCommit) bool {
-	if m.counts.Inserted == 0 || m.counts.Deleted == 0 || commit.isRestore {
+	logged, rewrites := findCounts(commit.changes, m.stage.name), findRewrites(commit.changes.Rewrites, m.stage.name)
+	hasBothHalves := m.counts.Inserted > 0 && m.counts.Deleted > 0
+	switch {
+	case commit.isRestore:
 		return false
-	}
-	logged := findCounts(commit.changes, m.stage.name)
-	if !commit.changes.HasRowCounts || m.counts.Inserted > logged.Inserted {
+	case hasBothHalves && (!commit.changes.HasRowCounts || m.counts.Inserted > logged.Inserted):
 		return true
+	case logged.Updated <= m.inPlaceCount: // Each update belongs to a row that has kept its key.
+		return false
+	case hasReplacedKeys(rewrites): // The counts of a replaced key can cancel those of a moved row.
+		return true
+	case !hasBothHalves:
+		return false
 	}
 	// The counts also agree if as many rows were inserted and deleted again as were moved.
 	slices.Sort(m.valueHashes[0])
-	return logged.Updated > m.counts.Updated && (logged.Inserted != m.counts.Inserted || logged.Deleted != m.counts.Deleted ||
+	return rewrites.IsIncomplete || !commit.changes.ListsRewrites || logged.Inserted != m.counts.Inserted || logged.Deleted != m.counts.Deleted ||
 		slices.ContainsFunc(m.valueHashes[1], func(hash int64) bool {
 			_, found := slices.BinarySearch(m.valueHashes[0], hash)
 			return found
-		}))
+		})
 }
 
 func (m *keyMoves) finishCommit(commit loggedCommit) {
 	addMembers := func(first, last int64) { m.members.addRow([]engine.Value{newInteger(first), newInteger(last)}) }
-	if m.isMoved(commit) || m.isPermuted(commit.changes) {
+	if m.isMoved(commit) {
 		for _, key := range m.keys {
 			addMembers(key, key)
 		}
@@ -121,5 +134,5 @@ func (m *keyMoves) finishCommit(commit loggedCommit) {
 			}
 		}
 	}
-	*m = keyMoves{stage: m.stage, members: m.members}
+	*m = keyMoves{stage: m.stage, members: m.members, isRange: m.isRange}
 }

@@ -39,7 +39,8 @@ func (h *historyScan) findPair(t *stage, pairs []*rowdiff.TablePair, commit logg
 	}
 	counts, isInPlace := findCounts(commit.changes, t.name), pair.HasSameRoot()
 	if commit.changes.HasRowCounts {
-		isInPlace = (counts.Inserted == 0 || counts.Deleted == 0) && (isInPlace || counts.Inserted+counts.Deleted == 0) && !mayBeCopied(commit.changes, t.name, pairs)
+		isInPlace = (counts.Inserted == 0 || counts.Deleted == 0) && (isInPlace || pair.MayMoveRoot() && counts.Inserted+counts.Deleted == 0) &&
+			!mayBeCopied(commit.changes, pair, pairs)
 	}
 	for index := range t.columns {
 		if column := t.locateColumn(pair.After, index); column < 0 || pair.BeforeColumns[column] < 0 || isInPlace && hasTakenName(pair, column) {

@@ -30,6 +30,8 @@ type followedKey struct {
 	isLost bool
 	// isIncomplete is set if it was lost because commits could not be read.
 	isIncomplete bool
+	// lastTxid is the last state that had the table, once that has been dropped.
+	lastTxid chain.Txid
 
 	// moves, if not nil, takes the changes in place of the temporary table.
 	moves *keyMoves
@@ -77,6 +79,8 @@ func (h *historyScan) followParents() {
 	for _, key := range keys {
 		child, parent := findStage(h.stages, key.Child), findStage(h.stages, key.Parent)
 		isReassigned, isReferenced := parent != nil && parent.mayReassignKey(), child != nil && child.changesReference(key.ChildColumns)
+		// With table, no stage shows that the commits have replaced both a parent and its child.
+		isReferenced = isReferenced || child != nil && child.updatedMask != 0 && parent == nil && h.request.Table != ""
 		if !isReassigned && !isReferenced {
 			continue
 		}
@@ -91,7 +95,14 @@ func (h *historyScan) followParents() {
 	for _, key := range keys {
 		p := findFollowedKey(h.keys, parentSide, key)
 		parent := findStage(h.stages, key.Parent)
-		if parent == nil || !parent.mayReassignKey() || p != nil && h.queryInteger("SELECT EXISTS ("+p.selectReassigned()+")") == 0 {
+		mayBeReassigned := parent != nil && parent.mayReassignKey() || parent == nil && p != nil && findStage(h.stages, key.Child) != nil
+		if !mayBeReassigned || p != nil && h.queryInteger("SELECT EXISTS ("+p.selectReassigned()+")") == 0 {
+			continue
+		}
+		if added := h.addFollowedKey(childSide, key); added != nil {
+			rangeKeys = append(rangeKeys, added)
+		}
+		if parent == nil {
 			continue
 		}
 		h.reassignedParents = append(h.reassignedParents, parent)
@@ -100,9 +111,6 @@ func (h *historyScan) followParents() {
 			formerKey := joinEach(key.ParentColumns, ", ", func(_ int, name string) string { return fmt.Sprint("i.b", parent.findColumn(name)) })
 			h.execute("UPDATE " + parent.keys + " SET is_moved = 1 WHERE id IN (SELECT k.id" +
 				parent.selectPending(false, "k.operation = 'update' AND ("+formerKey+") IN ("+p.selectReassigned()+")") + ")")
-		}
-		if added := h.addFollowedKey(childSide, key); added != nil {
-			rangeKeys = append(rangeKeys, added)
 		}
 	}
 	h.compareRange(rangeKeys)
@@ -173,10 +181,42 @@ func (p *followedKey) followSchema(pairs []*rowdiff.TablePair) *rowdiff.TablePai
 	return pair
 }
 
+// addCommit records the changes that commit has made to the table, which visitChanges may yield twice.
+// If isCopied is set, the rows may have been written under another table's name, whose rewrites do not describe them.
+func (p *followedKey) addCommit(commit loggedCommit, isCopied bool, visitChanges func(visit func(rowdiff.Change))) {
+	rewrites := commit.findRewrites(p.table)
+	if isCopied {
+		rewrites = nil
+	} else if rewrites != nil && rewrites.IsIncomplete && p.moves == nil {
+		rewrites.IsIncomplete = p.mayHideReplacement(findCounts(commit.changes, p.table).RowCounts, visitChanges)
+	}
+	visitChanges(func(change rowdiff.Change) { p.addChange(change, commit.position.Txid, rewrites) })
+	p.finishCommit(commit)
+}
+
+// mayHideReplacement reports whether the row counts of a commit allow that a changed row with an equal key is another row.
+func (p *followedKey) mayHideReplacement(logged commitlog.RowCounts, visitChanges func(visit func(rowdiff.Change))) bool {
+	if logged.Inserted > 0 && logged.Deleted > 0 {
+		return true
+	}
+	var updatedCount, otherCount uint64
+	var hasSecondKey bool
+	visitChanges(func(change rowdiff.Change) {
+		if change.Operation != rowdiff.Update {
+			otherCount++
+		} else if updatedCount++; updatedCount == 1 {
+			hasSecondKey = slices.ContainsFunc(change.Table.After.Key, func(key rowdiff.KeyColumn) bool { return !slices.Contains(p.after.key, key.Column) })
+		}
+	})
+	// Only an update of the rowid or WITHOUT ROWID key can have replaced a row. If that is not the followed key, the row has
+	// kept two keys. Otherwise a cycle of keys needs more updates than it changes rows, and a chain leaves a deleted one.
+	return !hasSecondKey && (logged != commitlog.RowCounts{Updated: updatedCount} || otherCount > 0)
+}
+
 // addChange records what one change of the commit txid did to the key. rewrites is nil if the commit lists none.
 func (p *followedKey) addChange(change rowdiff.Change, txid chain.Txid, rewrites *commitlog.Rewrites) {
 	if p.moves != nil {
-		p.moves.addChange(change)
+		p.moves.addChange(change, rewrites)
 		return
 	}
 	table := change.Table.After
@@ -244,6 +284,14 @@ func (t *stage) buildIsRestored(alias string, mask int64) string {
 	return fmt.Sprint("(", liveKey, ") IN (SELECT ", stagedKey, " FROM ", t.keys, " WHERE reason ISNULL AND operation != 'insert' AND mask & ", mask, ")")
 }
 
+// buildHasFormerColumns returns the condition that the revert has given the live row alias the columns of its former image.
+func (r *revert) buildHasFormerColumns(t *stage, alias string, columns []string) string {
+	if r.request.MergeColumns { // The update of another column may then be that of a later holder.
+		return t.buildIsRestored(alias, t.findMask(columns))
+	}
+	return t.buildIsRestored(alias, allColumns)
+}
+
 // buildHasReplacedParent returns the condition that the child row c refers to a row that has taken the key of its parent.
 func (r *revert) buildHasReplacedParent(c *foreignKeyCheck) string {
 	isAdded := func(name string) bool { return c.child.findColumn(name) < 0 && c.child.live.findColumn(name) >= 0 }
@@ -254,10 +302,8 @@ func (r *revert) buildHasReplacedParent(c *foreignKeyCheck) string {
 	if p := findFollowedKey(r.keys, parentSide, c.ForeignKey); p != nil {
 		condition += " AND (" + joinNames("+p.", c.ParentColumns) + ") IN (" + p.selectVacated() + ")"
 	}
-	if c.parent != nil && r.request.MergeColumns { // The update of another column may then be that of a later holder.
-		condition += " AND NOT " + c.parent.buildIsRestored("p", c.parent.findMask(c.ParentColumns))
-	} else if c.parent != nil {
-		condition += " AND NOT " + c.parent.buildIsRestored("p", allColumns)
+	if c.parent != nil {
+		condition += " AND NOT " + r.buildHasFormerColumns(c.parent, "p", c.ParentColumns)
 	}
 	return "EXISTS (SELECT 1 FROM main." + quote(c.Parent) + " p WHERE " + condition + ")"
 }
@@ -276,7 +322,7 @@ func (r *revert) findAdoptingParents(c *foreignKeyCheck) []rowFailure {
 	}
 	adopted := "SELECT " + parentKey + " FROM " + children + " CROSS JOIN " + c.parent.getLiveName() + " p ON " + c.buildParentMatch("+")
 	if c.child != nil {
-		adopted += " WHERE NOT " + c.child.buildIsRestored("c", c.child.findMask(c.ChildColumns))
+		adopted += " WHERE NOT " + r.buildHasFormerColumns(c.child, "c", c.ChildColumns)
 	}
 	query := "SELECT k.id FROM " + c.parent.keys + " k CROSS JOIN " + c.parent.getLiveName() + " p ON " + c.parent.buildLiveMatch("p") +
 		" WHERE k.reason ISNULL AND k.operation != 'insert' AND (" + parentKey + ") IN (" + adopted + ")"

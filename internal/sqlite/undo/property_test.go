@@ -221,11 +221,16 @@ func (h *randomHistory) checkRevert(counters *revertCounters) {
 	}
 }
 
+// seedSlots bounds the seeds that run at once, since each keeps an image of every txid.
+var seedSlots = make(chan struct{}, 4)
+
 func runSeeds(t *testing.T, run func(t *testing.T, seed uint64)) {
 	t.Run("seeds", func(t *testing.T) {
 		for seed := range uint64(*seedCount) {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
+				seedSlots <- struct{}{}
+				t.Cleanup(func() { <-seedSlots })
 				run(t, seed)
 			})
 		}

@@ -6,7 +6,6 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
-	"bilberry.dev/bilberry/internal/sqlite/rowdiff"
 )
 
 // restoredReference is a foreign key between the restored table and a live one, whose parent keys may have passed to other rows.
@@ -76,23 +75,14 @@ func (h *historyScan) skipToLatest() {
 	latest, err := h.history.OpenLatest(h.ctx)
 	if h.setError(err); err == nil {
 		h.replaceBase(latest)
-		h.followedKeys, h.leaves, h.window, h.windowPageCount = nil, nil, nil, 0
+		h.followedKeys, h.droppedKeys, h.leaves, h.window, h.windowPageCount = nil, nil, nil, nil, 0
 	}
 }
 
 // compareWithCurrent follows the parent of key from the restored point to h.current in one step, and on from there.
 func (h *historyScan) compareWithCurrent(key engine.ForeignKey) *followedKey {
 	p := h.newFollowedKey(parentSide, key)
-	options := h.options.newDiffOptions()
-	options.Table = key.Parent
-	diff, err := rowdiff.Open(h.ctx, h.before.pages, h.current, options)
-	if h.setError(err); err != nil {
-		return p
-	}
-	defer diff.Close()
-	if pair := p.followSchema(diff.ListTables()); pair != nil {
-		h.visitChanges(diff, pair, func(change rowdiff.Change) { p.addChange(change, h.current.position.Txid, nil) })
-		p.finishCommit(loggedCommit{})
+	if h.compareTable(p, h.before.pages, h.current) {
 		h.followedKeys, h.leaves = append(slices.Clone(h.followedKeys), p), nil
 	}
 	return p

@@ -67,6 +67,7 @@ func Revert(
 	r.stageCommits(commits)
 	r.readIndexHistories()
 	r.linkStagedRows(history)
+	r.readLatestDocuments()
 	scan := r.newHistoryScan(history, "values_only")
 	defer scan.close()
 	scan.start()

@@ -1,6 +1,7 @@
 package undo
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -113,13 +114,23 @@ func (h *historyScan) checkIncompleteRewrites(t *stage, commit loggedCommit) {
 	t.laterCounts = commitlog.RowCounts{}
 }
 
-// mayBeCopied reports whether a commit may have filled table through another one, which it has then renamed or dropped.
+// mayBeCopied reports whether a commit may have filled the table of pair through another one, which it has then renamed or dropped.
 // Nothing records which values it has copied, and which it has written on purpose.
-func mayBeCopied(changes commitlog.Changes, table string, pairs []*rowdiff.TablePair) bool {
-	counts := findCounts(changes, table)
-	return counts.IsSchemaChanged && slices.ContainsFunc(changes.Tables, func(other commitlog.Table) bool {
-		return other.IsSchemaChanged && counts.Inserted+counts.Deleted+other.Inserted+other.Updated > 0 && !slices.ContainsFunc(pairs, func(pair *rowdiff.TablePair) bool {
+func mayBeCopied(changes commitlog.Changes, pair *rowdiff.TablePair, pairs []*rowdiff.TablePair) bool {
+	counts := findCounts(changes, cmp.Or(pair.After.VirtualTable, pair.Name))
+	if !counts.IsSchemaChanged {
+		return false
+	}
+	var removed commitlog.Table // the sum of the tables whose names no longer exist
+	for _, other := range changes.Tables {
+		if other.IsSchemaChanged && !slices.ContainsFunc(pairs, func(pair *rowdiff.TablePair) bool {
 			return pair.After != nil && (isSameName(pair.After.Name, other.Name) || isSameName(pair.After.VirtualTable, other.Name))
-		})
-	})
+		}) {
+			removed.Add(other.RowCounts)
+			removed.IsSchemaChanged = true
+		}
+	}
+	// With auto_vacuum a copy takes the root page of its original, whose rows then count as deleted.
+	isInPlace := pair.HasSameRoot() && removed.Updated+counts.Deleted+removed.Deleted == 0
+	return removed.IsSchemaChanged && !isInPlace && counts.Inserted+counts.Deleted+removed.Inserted+removed.Updated > 0
 }

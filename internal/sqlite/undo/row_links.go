@@ -20,9 +20,8 @@ func (t *stage) hasBothHalves() bool { return t.hasDeletions && t.hasInsertions 
 func (r *revert) linkStagedRows(history History) {
 	var keyedStages []*stage
 	for _, t := range r.stages {
-		// A row with a hidden rowid keeps that when its primary key changes.
-		mayMoveRows := !t.hasHiddenRowID && (t.hasBothHalves() || t.rowCount > 1 && t.updatedMask != 0)
-		if r.err != nil || t.index != nil || !t.hasBothHalves() && !mayMoveRows {
+		mayMoveRows := t.hasBothHalves() || t.rowCount > 1 && t.updatedMask != 0
+		if r.err != nil || t.index != nil || !mayMoveRows {
 			continue
 		}
 		t.links = "temp." + t.getTemporaryName("links")
@@ -30,9 +29,7 @@ func (r *revert) linkStagedRows(history History) {
 		if t.hasBothHalves() {
 			r.linkByUniqueValues(t)
 		}
-		if mayMoveRows {
-			keyedStages = append(keyedStages, t)
-		}
+		keyedStages = append(keyedStages, t)
 	}
 	if r.err == nil && len(keyedStages) > 0 {
 		r.linkMovedRows(history, keyedStages)

@@ -71,6 +71,8 @@ type rowSource struct {
 	// query selects the columns names.
 	names []string
 	query string
+	// isImage is set if the table in main does not have these rows.
+	isImage bool
 }
 
 // markerRowID is in a scratch table while it is filled, so that each rowid that SQLite chooses is greater.
@@ -106,8 +108,12 @@ func (s *session) addSourceEntries(index *searchIndex, scratch indexReader, scra
 		bodies = []string{"BEGIN INSERT INTO " + quote(scratchName) + "(rowid, " + strings.Join(scratch.Columns, ", ") + ") VALUES (" +
 			scratch.BuildContentValues("new") + "); END"}
 	} else {
+		var rowTable string
+		if source.isImage {
+			rowTable = "temp." + quote(rows)
+		}
 		for _, writer := range index.listInserters(source.definition.name) {
-			bodies = append(bodies, writer.buildInsertions(index.name, scratchName))
+			bodies = append(bodies, writer.buildInsertions(index.name, scratchName, rowTable))
 		}
 	}
 	s.execute(source.definition.buildCreation("temp", rows))
@@ -142,7 +148,7 @@ func (x indexReader) readAllDocuments() documents {
 // holdsOnlyEntriesOf reports whether index has exactly the entries that the rows of table should have.
 func (s *session) holdsOnlyEntriesOf(index *searchIndex, table schemaObject) bool {
 	names := s.describeTable(table.name).listWrittenNames()
-	scratch, isDerived := s.deriveEntries(index, []rowSource{{table, names, "SELECT " + joinNames("", names) + " FROM main." + quote(table.name)}})
+	scratch, isDerived := s.deriveEntries(index, []rowSource{{definition: table, names: names, query: "SELECT " + joinNames("", names) + " FROM main." + quote(table.name)}})
 	if !isDerived {
 		return false
 	}

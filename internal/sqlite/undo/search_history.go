@@ -15,6 +15,9 @@ type indexHistory struct {
 	// and expected as the former rows define them. That is nil if they define none.
 	keys                    []int64
 	before, after, expected documents
+	// latest has those documents in the last state that was read, and segmentHash identifies that. It is nil if the index stores its rows.
+	latest      documents
+	segmentHash uint64
 	// isConfined is set if the commits have changed no other document.
 	isConfined bool
 	// matchedContent reports whether the index equalled its external content before the commits.
@@ -28,8 +31,10 @@ func (h *indexHistory) isUnchanged() bool {
 
 // listSources returns the stages whose revert may change the entries that index should have.
 func (r *revert) listSources(objects schema, index *searchIndex) (sources []*stage) {
+	// A trigger that writes an equal entry again can change its rowid, which must share the outcome of the row.
+	hasStagedRows := findStage(r.stages, index.name) != nil
 	for _, t := range r.stages {
-		if index.isWrittenBy(t.name) && t.mayChangeEntries(index) || !index.isWrittenBy(t.name) && index.hasContentFrom(objects, t.name) {
+		if index.isWrittenBy(t.name) && (hasStagedRows || t.mayChangeEntries(index)) || !index.isWrittenBy(t.name) && index.hasContentFrom(objects, t.name) {
 			sources = append(sources, t)
 		}
 	}
@@ -77,10 +82,38 @@ func (r *revert) readIndexHistory(index *searchIndex, sources []*stage) *indexHi
 	var beforeChecksum, afterChecksum uint64
 	h.before, beforeChecksum = r.before.getScratchSession().openIndex(index).readDocuments(h.keys, rowIDs)
 	h.after, afterChecksum = r.after.getScratchSession().openIndex(index).readDocuments(h.keys, rowIDs)
+	if !index.hasOwnRows() {
+		h.latest, h.segmentHash = h.after, r.after.getScratchSession().openIndex(index).HashSegments()
+	}
 	if h.isConfined = beforeChecksum == afterChecksum; h.expected == nil || !h.isConfined {
 		h.matchedContent() // A rebuild will need it.
 	}
 	return h
+}
+
+// maxProbedKeyCount is the number of documents up to which searches under the write lock are preferred to another scan before it.
+const maxProbedKeyCount = 16
+
+// readLatestDocuments reads the live indexes that later commits have written, before the write lock.
+func (r *revert) readLatestDocuments() {
+	for _, h := range r.indexHistories {
+		if h.latest == nil || len(h.keys) <= maxProbedKeyCount || !h.isConfined {
+			continue
+		}
+		r.tryStatements(func() bool { // Its savepoint is one read transaction.
+			if r.queryInteger("SELECT count(*) FROM main.sqlite_schema WHERE sql = ?", newText(h.sql)) == 0 {
+				return true
+			}
+			index := r.openIndex(h.searchIndex)
+			if hash := index.HashSegments(); hash != h.segmentHash {
+				latest, _ := index.readDocuments(h.keys, h.keys)
+				if r.err == nil {
+					h.latest, h.segmentHash = latest, hash
+				}
+			}
+			return true
+		})
+	}
 }
 
 // reserveDocuments returns the same result for each call with one index. A revert that lacks the
@@ -110,7 +143,7 @@ func (r *revert) deriveImages(index *searchIndex, sources []*stage, prefix, abse
 			values = "k.k0, " + values
 		}
 		query := "SELECT " + values + t.selectPending(false, "k.operation != '"+absentOperation+"'")
-		rows = append(rows, rowSource{*r.after.schema.findObject(t.name, kindTable), t.listWrittenNames(), query})
+		rows = append(rows, rowSource{definition: *r.after.schema.findObject(t.name, kindTable), names: t.listWrittenNames(), query: query, isImage: true})
 	}
 	derived := r.deriveDocuments(index, rows)
 	if derived.documents != nil {

@@ -118,7 +118,7 @@ func (r *revert) deriveLiveRows(u *indexUpdate, live schema, absentOperation str
 	for _, t := range u.sources {
 		names := t.live.listWrittenNames()
 		query := "SELECT " + joinNames("t.", names) + t.selectPending(true, "k.operation != '"+absentOperation+"'")
-		rows = append(rows, rowSource{*live.findObject(t.name, kindTable), names, query})
+		rows = append(rows, rowSource{definition: *live.findObject(t.name, kindTable), names: names, query: query})
 	}
 	return r.deriveDocuments(u.index, rows)
 }
@@ -152,15 +152,24 @@ func (r *revert) followRows(u *indexUpdate, added derivedEntries) bool {
 	return true
 }
 
-// readCurrentDocuments avoids a scan of all terms under the write lock, if the reverted commits have left
-// the documents as u.removed has them, and searches show that no later commit has written them.
+// readCurrentDocuments avoids a scan of all terms under the write lock, if no commit has written the index since it was read.
+// It also does if the reverted commits have left the documents as u.removed has them, and searches show that they still are.
 func (r *revert) readCurrentDocuments(u *indexUpdate, keys []int64) documents {
-	index := r.openIndex(u.index)
-	isAsDerived := u.history != nil && !slices.ContainsFunc(keys, func(key int64) bool {
-		_, isKnown := slices.BinarySearch(u.history.keys, key)
-		return !isKnown || u.history.after[key] != u.removed.documents[key]
+	index, h := r.openIndex(u.index), u.history
+	areKnown := h != nil && h.latest != nil && !slices.ContainsFunc(keys, func(key int64) bool {
+		_, isKnown := slices.BinarySearch(h.keys, key)
+		return !isKnown
 	})
-	if isAsDerived && !index.HasRows() && index.HasSameText(u.removed.Table, keys) {
+	isAsDerived := areKnown && !slices.ContainsFunc(keys, func(key int64) bool { return h.after[key] != u.removed.documents[key] })
+	probeText := func() bool { return isAsDerived && index.HasSameText(u.removed.Table, keys) }
+	hasFewKeys := len(keys) <= maxProbedKeyCount
+	if hasFewKeys && probeText() {
+		return u.removed.documents
+	}
+	if areKnown && index.HashSegments() == h.segmentHash {
+		return h.latest
+	}
+	if !hasFewKeys && probeText() {
 		return u.removed.documents
 	}
 	current, _ := index.readDocuments(keys, keys)

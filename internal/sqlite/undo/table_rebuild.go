@@ -52,11 +52,11 @@ func (h *historyScan) followRebuild(t *stage, diff *rowdiff.Diff, pair *rowdiff.
 	h.execute("DROP TABLE " + occupied)
 }
 
-// checkConversion refuses to return deleted rows across a migration that has changed more rows than it has updated.
-// It has converted their values or reused a column's name, and the deleted rows have missed that.
-func (h *historyScan) checkConversion(t *stage, diff *rowdiff.Diff, pair *rowdiff.TablePair, commit loggedCommit) {
-	counts := findCounts(commit.changes, t.name)
-	if !t.hasDeletions || t.index != nil || t.mayBeRenumbered() || !counts.IsSchemaChanged || !diff.MayDiffer(pair) ||
+// checkConversion refuses to return deleted rows across a migration that has changed a value of a staged column.
+// It may have converted the column or reused its name, and the deleted rows have missed that.
+func (h *historyScan) checkConversion(t *stage, diff *rowdiff.Diff, pair *rowdiff.TablePair, commit loggedCommit, isCopied bool) {
+	counts, isInPlace := findCounts(commit.changes, t.name), pair.HasSameRoot() && !isCopied
+	if !t.hasDeletions || t.index != nil || t.mayBeRenumbered() && !isInPlace || !counts.IsSchemaChanged || !diff.MayDiffer(pair) ||
 		counts.Inserted > 0 && counts.Deleted > 0 && pair.Before.SQL == pair.After.SQL { // It has only been loaded again.
 		return
 	}
@@ -67,6 +67,11 @@ func (h *historyScan) checkConversion(t *stage, diff *rowdiff.Diff, pair *rowdif
 			if layouts[side].row = append(layouts[side].row, position); slices.ContainsFunc(t.primaryKey, func(key keyColumn) bool { return key.name == column.name }) {
 				layouts[side].key = append(layouts[side].key, position)
 			}
+		}
+	}
+	if isInPlace && pair.Before.SQL == pair.After.SQL { // ALTER TABLE keeps the definition only if it replaces the last columns.
+		for side := range layouts {
+			layouts[side].row = layouts[side].row[len(t.columns)-1:]
 		}
 	}
 	hashes := "temp." + t.getTemporaryName("row hashes")
@@ -87,7 +92,7 @@ func (h *historyScan) checkConversion(t *stage, diff *rowdiff.Diff, pair *rowdif
 			rows.addRow(values)
 		}
 	})
-	if rows.flush(); uint64(h.queryInteger("SELECT count(*) FROM "+hashes+" WHERE former_hash != latest_hash")) > counts.Updated {
+	if rows.flush(); h.queryInteger("SELECT EXISTS (SELECT 1 FROM "+hashes+" WHERE former_hash != latest_hash)") != 0 {
 		h.refuseTable(t, fmt.Sprintf("the migration of txid %d converted the values of a column, or gave its name to another", commit.position.Txid))
 	}
 	h.execute("DROP TABLE " + hashes)

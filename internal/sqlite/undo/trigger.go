@@ -146,15 +146,61 @@ func (t *trigger) listInsertions(index string) []sqlFragment {
 }
 
 // buildInsertions returns the condition and body of a trigger with only the insertions of t into index, redirected to target.
-func (t *trigger) buildInsertions(index, target string) string {
+// They read the table of t in main. If rowTable is not empty, those that select the trigger's own row read it from there.
+func (t *trigger) buildInsertions(index, target, rowTable string) string {
+	redirectReads := func(text string) string {
+		if rowTable != "" && selectsNewRow(text) {
+			return replaceTableReferences(text, t.table, rowTable)
+		}
+		return replaceTableReferences(text, t.table, "main."+quote(t.table))
+	}
 	body := joinEach(t.listInsertions(index), "", func(_ int, statement sqlFragment) string {
 		name := locateTokens(statement.text)[statement.findTarget()]
-		return statement.text[:name.offset] + quote(target) + statement.text[name.offset+len(name.Token):] + "; "
+		return statement.text[:name.offset] + quote(target) + redirectReads(statement.text[name.offset+len(name.Token):]) + "; "
 	})
 	if condition, isConditional := sqlscript.CutAfterKeyword(t.header.text, "when"); isConditional {
-		return "WHEN " + condition + " BEGIN " + body + "END"
+		return "WHEN " + redirectReads(condition) + " BEGIN " + body + "END"
 	}
 	return "BEGIN " + body + "END"
+}
+
+// selectsNewRow reports whether text compares a column with the same column of new, as in id = new.id.
+// A wrong result only causes a refusal, since the derived entries are compared with the index.
+func selectsNewRow(text string) bool {
+	tokens := slices.Collect(sqlscript.ScanTokens(text))
+	isEquals := func(token sqlscript.Token) bool { return token == "=" || token == "==" || token.Is("is") }
+	for position := 0; position+2 < len(tokens); position++ {
+		if !tokens[position].IsName("new") || tokens[position+1] != "." {
+			continue
+		}
+		column, rest := tokens[position+2].Name(), tokens[position+3:]
+		if position >= 2 && isEquals(tokens[position-1]) && tokens[position-2].IsName(column) ||
+			len(rest) >= 2 && isEquals(rest[0]) && (rest[1].IsName(column) || len(rest) >= 4 && rest[2] == "." && rest[3].IsName(column)) {
+			return true
+		}
+	}
+	return false
+}
+
+// replaceTableReferences returns text with replacement for table after each FROM and JOIN, under the same alias.
+func replaceTableReferences(text, table, replacement string) string {
+	tokens := locateTokens(text)
+	for position := len(tokens) - 1; position > 0; position-- {
+		first := position
+		if position > 2 && tokens[position-1].Token == "." && tokens[position-2].IsName("main") {
+			first -= 2
+		}
+		if !tokens[position].IsName(table) || !tokens[first-1].Is("from", "join") || first > 1 && tokens[first-2].Is("distinct") {
+			continue
+		}
+		reference := replacement
+		if rest := tokens[position+1:]; len(rest) == 0 || rest[0].Token == "," || rest[0].Token == ")" || rest[0].Is("where", "join", "left", "right", "full",
+			"inner", "cross", "natural", "on", "using", "group", "having", "window", "order", "limit", "union", "intersect", "except", "indexed", "not") {
+			reference += " AS " + quote(table)
+		}
+		text = text[:tokens[first].offset] + " " + reference + text[tokens[position].offset+len(tokens[position].Token):]
+	}
+	return text
 }
 
 // buildTemporary returns the statement that creates t on the temporary table with the name of its own.
