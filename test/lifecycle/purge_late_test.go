@@ -20,8 +20,8 @@ func (f *purgeFixture) purgeBeforeLateUploads() {
 		objects[key] = object.Data
 	}
 	f.deleteTenant()
-	f.requireCompletePurge(name, confirmedPurge)
-	time.Sleep(time.Minute)
+	f.requireSuccess(f.admin.PurgeTenant(f.ctx, name, confirmedPurge))
+	require.Empty(f.t, f.findResidue())
 	store, err := f.OpenStore(f.ctx)
 	require.NoError(f.t, err)
 	for key, data := range objects {

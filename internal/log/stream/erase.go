@@ -90,6 +90,10 @@ func (e *Eraser) EraseFromOwnStream(ctx context.Context, tenant chain.TenantID) 
 		if err := (&collector{writer: w, clock: e.Clock, grace: minGrace}).deleteReleasedPacks(ctx); err != nil {
 			return err
 		}
+		// The stored index then shows a later purge that those packs are void.
+		if err := w.AdvanceStoredMark(ctx); err != nil {
+			return err
+		}
 	}
 	if err := e.deleteOwnSegments(ctx, tenant); err != nil {
 		return err

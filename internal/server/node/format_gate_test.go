@@ -21,8 +21,6 @@ func TestLimitsStaffAndReportsWaitForFormat5(t *testing.T) {
 	nodes := []*testNode{first, network.newNode("other", "other", store, 0)}
 	startNodes(nodes[1])
 	ctx, admin := t.Context(), nodes[0].admin
-	owner, err := admin.CreateToken(ctx, "shop", adminapi.TokenRequest{Access: adminapi.AccessOwner})
-	require.NoError(t, err)
 	stopNodes(nodes...)
 	require.NoError(t, store.client.Delete(ctx, listRecordKeys()...))
 	for _, node := range nodes {
@@ -30,6 +28,9 @@ func TestLimitsStaffAndReportsWaitForFormat5(t *testing.T) {
 	}
 	startNodes(nodes[0])
 	nodes[0].requireRowCount(1)
+	// Like every token of format 4, it names no cluster.
+	owner, err := admin.CreateToken(ctx, "shop", adminapi.TokenRequest{Access: adminapi.AccessOwner})
+	require.NoError(t, err)
 
 	calls := map[string]func() error{
 		"create": func() error {
