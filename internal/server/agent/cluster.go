@@ -31,6 +31,7 @@ type cluster struct {
 	clock     *sourceapi.Clock
 
 	smallBodies, largeBodies lane
+	inFlightBytes            atomic.Int64
 }
 
 // call moves on to the next node if send gets no answer.

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,6 +13,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/sourceapi"
+	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 )
 
 func TestFilesShareASlowUplink(t *testing.T) {
@@ -46,4 +48,25 @@ func TestFilesShareASlowUplink(t *testing.T) {
 func TestConflictIsRetriedLikeARefusal(t *testing.T) {
 	require.Equal(t, maxRefusalRetryDelay, limitRetryDelay(maxRefusalRetryDelay, failure.Errorf(failure.Conflict, "another page size")))
 	require.Equal(t, maxCallRetryDelay, limitRetryDelay(maxRefusalRetryDelay, failure.Errorf(failure.Unavailable, "no owner")))
+}
+
+// checkTimeoutAfterHang returns an error if 5 calls without a reply have raised the timeout by over a second.
+func checkTimeoutAfterHang(t *testing.T, byteCount int64) (violation error) {
+	synctest.Test(t, func(t *testing.T) {
+		var uplink cluster
+		for range 6 {
+			require.Error(t, uplink.upload(t.Context(), byteCount, func(timeout time.Duration) error {
+				if time.Sleep(timeout); timeout > callTimeout+time.Second {
+					violation = fmt.Errorf("the timeout has grown to %s", timeout)
+				}
+				return context.DeadlineExceeded
+			}))
+		}
+	})
+	return violation
+}
+
+func TestHungCallsDoNotRaiseTheTimeout(t *testing.T) {
+	require.NoError(t, checkTimeoutAfterHang(t, 4096))
+	knownbug.ExpectFailure(t, "a503", "has grown", checkTimeoutAfterHang(t, sourceapi.TargetBodyBytes))
 }
