@@ -29,7 +29,7 @@ const (
 )
 
 // Registration starts a Session, and ends every earlier one of the tenant. It first waits until that has been silent for
-// SilenceTimeout. If it is not, the call fails with conflict, or with source_fenced if both have the same Agent.
+// SilenceTimeout. If it is not, the call fails with conflict, or with source_fenced if both have the same Agent and its heartbeats go on.
 type Registration struct {
 	// Agent has 1 to 64 letters and digits. It is random, and the same for all files in one agent's heartbeats.
 	Agent string `json:"agent"`

@@ -67,7 +67,9 @@ type Feed struct {
 	accepted, stored manifest.Watermark
 	hasReadRecord    bool
 	lastContact      chain.Time
-	isResyncing      bool
+	// lastHeartbeat is zero until the session has reported the file to this owner.
+	lastHeartbeat heartbeatTimes
+	isResyncing   bool
 	// isFileRemoved is set from the agent's last report of the file until the next registration.
 	isFileRemoved bool
 	stagedBytes   int64

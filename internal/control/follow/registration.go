@@ -17,7 +17,7 @@ import (
 const (
 	maxHostLength = 255
 	maxPathLength = 4096
-	// lateCallDelay is how long after the end of an agent one of its calls may still arrive.
+	// lateCallDelay is how long after the end of an agent its calls usually arrive. A slow link delays them further.
 	lateCallDelay = time.Second
 	// maxOwnerlessDuration is the longest silence before a tenant's load that its lack of an owner may explain.
 	maxOwnerlessDuration = 10 * time.Minute
@@ -101,8 +101,24 @@ func checkRegistration(m *manifest.Manifest, registration sourceapi.Registration
 	return nil
 }
 
+// heartbeatTimes describes one report. minSendTime is its watermark, which is zero while the agent has undelivered commits.
+type heartbeatTimes struct{ arrivalTime, minSendTime chain.Time }
+
+func (f *Feed) recordHeartbeat(times heartbeatTimes) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.lastHeartbeat = times
+}
+
+func (f *Feed) getLastHeartbeat() heartbeatTimes {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.lastHeartbeat
+}
+
 // waitForSilence returns once the current session has been silent for sourceapi.SilenceTimeout.
-// It refuses registration as soon as a call proves that the session's agent still runs.
+// Any call of that session refuses another agent, which asks again. The refusal of the same agent is final, and its own former
+// process may have sent a late call, so that needs a heartbeat that was sent after the registration.
 func (f *Feed) waitForSilence(ctx context.Context, registration sourceapi.Registration) error {
 	if err := f.readRecord(ctx); err != nil {
 		return err
@@ -112,21 +128,26 @@ func (f *Feed) waitForSilence(ctx context.Context, registration sourceapi.Regist
 	if time.Duration(f.loadTime-contactTime) < maxOwnerlessDuration {
 		contactTime = max(contactTime, f.loadTime)
 	}
+	lateTime := startTime.Add(lateCallDelay)
+	// firstHeartbeatTime is the first arrival after lateTime. An agent sends the next heartbeat only after that call has ended.
+	var firstHeartbeatTime chain.Time
 	for contactTime = min(contactTime, startTime); ; {
-		m := f.tenant.GetManifest()
+		m, heartbeat := f.tenant.GetManifest(), f.getLastHeartbeat()
+		if firstHeartbeatTime == 0 && heartbeat.arrivalTime > lateTime {
+			firstHeartbeatTime = heartbeat.arrivalTime
+		}
 		switch lastCall := f.getLastCallTime(); {
 		case !m.IsFollowing():
 			return nil
-		case lastCall <= startTime.Add(lateCallDelay):
-			if time.Duration(clock.Now()-max(contactTime, lastCall)) >= sourceapi.SilenceTimeout {
-				return nil
-			}
-		case registration.Agent == m.Source.Agent:
-			return failure.Errorf(failure.SourceFenced, "another agent with a copy of this spool directory feeds tenant %q from %s:%s",
-				m.Name, m.Source.Host, m.Source.Path)
-		default:
+		case registration.Agent != m.Source.Agent && lastCall > lateTime:
 			return failure.Errorf(failure.Conflict, "another agent feeds tenant %q from %s:%s; stop it, or use another tenant name",
 				m.Name, m.Source.Host, m.Source.Path)
+		case registration.Agent == m.Source.Agent &&
+			(heartbeat.minSendTime > lateTime || firstHeartbeatTime != 0 && heartbeat.arrivalTime > firstHeartbeatTime.Add(lateCallDelay)):
+			return failure.Errorf(failure.SourceFenced, "another agent with a copy of this spool directory feeds tenant %q from %s:%s",
+				m.Name, m.Source.Host, m.Source.Path)
+		case time.Duration(clock.Now()-max(contactTime, lastCall)) >= sourceapi.SilenceTimeout:
+			return nil
 		}
 		if err := f.tenant.GetClosedError(); err != nil {
 			return err

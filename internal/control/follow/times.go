@@ -142,6 +142,7 @@ func (f *Feed) AcceptReport(report sourceapi.FileReport) (accepted Acceptance) {
 		f.setFileRemoved(true)
 	}
 	now := f.service.options.Clock.Now()
+	f.recordHeartbeat(heartbeatTimes{arrivalTime: now, minSendTime: min(report.Watermark, now)})
 	isPlausible := head.Time < report.Watermark && report.Watermark <= now.Add(sourceapi.MaxTimeInterval)
 	if isPlausible && report.Base.Txid == head.Txid && head.Txid <= accepted.BackupTxid {
 		accepted.Agent, accepted.Watermark = m.Source.Agent, m.Source.NewWatermark(head, min(report.Watermark, now))

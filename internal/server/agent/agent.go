@@ -80,16 +80,16 @@ const (
 
 // Agent follows files. Only one of FollowDirectory and FollowFile may be called, once.
 type Agent struct {
-	options  Options
-	identity identity
-	host     string
-	lock     vfs.File
-	cluster  *cluster
-	clock    *sourceapi.Clock
-	watcher  *walreader.Watcher
-	poller   *poller
-	budget   spool.Budget
-	starting chan struct{}
+	options          Options
+	identity         identity
+	host, instanceID string
+	lock             vfs.File
+	cluster          *cluster
+	clock            *sourceapi.Clock
+	watcher          *walreader.Watcher
+	poller           *poller
+	budget           spool.Budget
+	starting         chan struct{}
 
 	commitCount, resyncCount, writeLockCount atomic.Int64
 
@@ -123,6 +123,9 @@ func New(options Options) (_ *Agent, err error) {
 	if err = a.lock.TryLock(); err != nil {
 		err = failure.Errorf(failure.Conflict, "another agent uses the spool directory %s: %w", options.SpoolDirectory, err)
 	} else if err = a.loadIdentity(); err == nil {
+		a.instanceID, err = readInstanceID(options.FS, filepath.Join(options.SpoolDirectory, lockName))
+	}
+	if err == nil {
 		a.watcher, err = walreader.NewWatcher()
 	}
 	if err != nil {

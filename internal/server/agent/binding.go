@@ -17,6 +17,8 @@ type binding struct {
 	Path     string            `json:"path"`
 	PageSize int               `json:"page_size"`
 	Session  sourceapi.Session `json:"session"`
+	// InstanceID is that of the agent that has registered Session. Another one needs a new epoch, because the first may still run.
+	InstanceID string `json:"instance_id,omitzero"`
 	// TxidOffset is added to the spool's txids. It changes when the cluster continues after an accepted loss.
 	TxidOffset chain.Txid `json:"txid_offset,omitzero"`
 	// FenceAttempt is the cutover for which the agent may have fenced the file. It is stored before the fence.

@@ -153,7 +153,8 @@ func (u *uploader) register(ctx context.Context) error {
 	registration := sourceapi.Registration{
 		Agent: u.agent.identity.Agent, Host: u.agent.host, Path: u.path, PageSize: stored.PageSize, Tenant: stored.Session.Tenant,
 	}
-	if !stored.Session.IsCopying() && !u.needsNewEpoch {
+	isSameInstance := stored.InstanceID == "" || stored.InstanceID == u.agent.instanceID
+	if !stored.Session.IsCopying() && !u.needsNewEpoch && isSameInstance {
 		registration.Epoch = stored.Session.Epoch
 	}
 	if registration == u.fencedRegistration {
@@ -180,7 +181,7 @@ func (u *uploader) register(ctx context.Context) error {
 
 func (u *uploader) acceptState(state sourceapi.State, delivered spool.Position) error {
 	wasCopying := u.getBinding().Session.IsCopying()
-	if err := u.updateBinding(func(next *binding) { next.Session = state.Session }); err != nil {
+	if err := u.updateBinding(func(next *binding) { next.Session, next.InstanceID = state.Session, u.agent.instanceID }); err != nil {
 		return err
 	}
 	if wasCopying && !state.Session.IsCopying() {
