@@ -10,10 +10,9 @@ build: ## Build ./bilberry
 
 # Tests with real timeouts fail on a saturated machine. So few of them run at once, the fault campaign runs alone,
 # and the scenarios, whose time is simulated, get only the CPU time that the others leave.
-test: ## Run the tests
+test: test-seeds ## Run the tests
 	$(MAKE) --jobs 2 --keep-going test-packages test-scenarios SCENARIO_PREFIX='nice -n 19'
 	$(GO) test $(TEST_FLAGS) ./test/campaign
-	$(MAKE) test-seeds
 
 test-packages:
 	$(GO) test -p 4 $(TEST_FLAGS) ./cmd/... ./internal/...
