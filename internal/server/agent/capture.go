@@ -66,6 +66,7 @@ func (f *follower) runCapture(ctx context.Context) (err error) {
 		f.updateStatus(func() { f.reader, f.walBytes, f.blocksWrites, f.isResyncing = nil, 0, false, false })
 		f.agent.poller.remove(c.polled)
 		c.endScan(fmt.Errorf("the file was closed: %w", cmp.Or(err, ctx.Err())))
+		c.releaseWAL()
 		err = errors.Join(err, c.storeCursor(true), c.reader.Close())
 	}()
 	return c.run(ctx)
@@ -117,6 +118,13 @@ func (c *capture) enterIdle(isQuiet bool) (time.Duration, error) {
 	return max(c.getAuditDelay(), 0), nil
 }
 
+// releaseWAL leaves the WAL to the application's next last close if it fails.
+func (c *capture) releaseWAL() {
+	if err := c.reader.ReleaseWAL(); err != nil {
+		c.logger.Warn("cannot checkpoint the WAL that a cutover has retained", "cause", err)
+	}
+}
+
 func (c *capture) isPageExpected(page uint32, image []byte) bool {
 	isUnscanned := c.isScanningForResync() && !c.scan.isComplete && page >= c.scan.nextPage
 	return isUnscanned || chain.HashPage(page, image) == c.hashes.get(page)
@@ -157,7 +165,12 @@ func (c *capture) runStep() (delay time.Duration, err error) {
 
 // readCommits spools every commit that the wal-index has now.
 func (c *capture) readCommits() error {
-	c.updateStatus(func() { c.reader.SetWALRetained(c.isCuttingOver) })
+	var isCuttingOver bool
+	if c.updateStatus(func() { isCuttingOver = c.isCuttingOver }); !isCuttingOver {
+		c.releaseWAL()
+	} else if err := c.reader.RetainWAL(); err != nil {
+		return err
+	}
 	cause, err := c.reader.Refresh()
 	if err != nil {
 		return err

@@ -87,12 +87,7 @@ func (r *Reader) lockLiveIndex() error {
 	return err
 }
 
-// SetWALRetained makes the reader count as an open connection, from the next Refresh that finds another one.
-// The application's last close then leaves the WAL, so that no commit is missed, and the database file incomplete.
-// Only a cutover may use it: SQLite would apply that WAL to a file that replaces this one.
-func (r *Reader) SetWALRetained(isRetained bool) { r.retainsWAL = isRetained }
-
-// updateConnectionLocks releases the locks of an open connection, or tries to take them, as a pause or SetWALRetained needs.
+// updateConnectionLocks releases the locks of an open connection, or tries to take them, as a pause or RetainWAL needs.
 func (r *Reader) updateConnectionLocks() (err error) {
 	index := r.index
 	if index == nil {

@@ -1,5 +1,5 @@
 // Package walreader reads the commits of a SQLite database in WAL mode while an unmodified application writes it.
-// It opens no connection, and writes only the fence of a cutover. docs/internals/capture.md explains the method.
+// It reads through no connection, and changes only the fence of a cutover. docs/internals/capture.md explains the method.
 package walreader
 
 import (
@@ -89,6 +89,8 @@ type Reader struct {
 	padding        paddingStatus
 	transaction    Transaction
 	pause          *writePause
+	// retentionStart has the events at RetainWAL, or is nil. retainsWAL is set once the application has reconnected since.
+	retentionStart *fileEvents
 	retainsWAL     bool
 	// readOnlyOpenCount, if not nil, is a databaseOpenCount at which no process had the database file open for writing.
 	readOnlyOpenCount atomic.Pointer[uint64]

@@ -69,6 +69,7 @@ func (r *Reader) refreshHead() error {
 		}); err != nil {
 			return err
 		}
+		r.updateRetention(events)
 		isObsolete := r.log != nil && (events.walEpoch != r.log.epoch || events.isReplaced)
 		if err := errors.Join(r.updateConnectionLocks(), r.detectOverwrite(events)); err != nil {
 			return err
