@@ -96,7 +96,7 @@ func (c *exactCopy) hasCommit(m *manifest.Manifest, head chain.Position) bool {
 // DeleteMirroredStreams follows the activation of store, a former mirror, so that an aborted move leaves
 // them. It keeps them all while a manifest is a mirrored one, as is that of a tenant which the source had lost.
 func DeleteMirroredStreams(ctx context.Context, store objectstore.Store) error {
-	replaced, err := garbage.ProveMirroredStreamsReplaced(ctx, store, clusterrecord.StateActive)
+	replaced, err := garbage.ProveMirroredStreamsReplaced(ctx, store, clusterrecord.StateActive, nil)
 	if err != nil || len(replaced.ListKeys()) == 0 {
 		return err
 	}

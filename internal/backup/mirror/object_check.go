@@ -34,7 +34,7 @@ type damagedObject struct {
 	code failure.Code
 	// isReplaced is set if the source has the object. A dry run has not written it.
 	isReplaced bool
-	// isMarked is set if the manifest that references the object records its damage.
+	// isMarked is set if the manifest that references the object records its damage, or is an inherited branch.
 	isMarked bool
 }
 
@@ -84,7 +84,7 @@ func (c *objectChecker) checkTenant(ctx context.Context, m *manifest.Manifest) (
 
 // listObjects ignores the damage marks of m, which would hide the generations of an archive that is back.
 func (c *tenantCheck) listObjects(ctx context.Context, m *manifest.Manifest) (objectSet, error) {
-	objects, manifests := objectSet{}, []*manifest.Manifest{m}
+	objects, manifests, inherited := objectSet{}, []*manifest.Manifest{m}, []*manifest.Manifest(nil)
 	for _, branch := range m.ListBranches() {
 		if branch.HasExpired(m) {
 			continue
@@ -92,6 +92,8 @@ func (c *tenantCheck) listObjects(ctx context.Context, m *manifest.Manifest) (ob
 		former, err := catalog.ReadBranch(ctx, c, m.Tenant, branch.Revision)
 		if failure.IsDamage(err) {
 			err = c.addBranchRecord(ctx, objects, m.Tenant, branch)
+		} else if err == nil && slices.Contains(m.Branches, branch) {
+			inherited = append(inherited, former.Manifest)
 		} else if err == nil {
 			manifests = append(manifests, former.Manifest)
 		}
@@ -99,14 +101,17 @@ func (c *tenantCheck) listObjects(ctx context.Context, m *manifest.Manifest) (ob
 			return nil, err
 		}
 	}
-	for _, listed := range manifests {
+	for _, listed := range slices.Concat(manifests, inherited) {
 		unmarked, referenced := *listed, objectSet{}
 		unmarked.Damaged = nil
 		if err := referenced.addObjects(ctx, c, &unmarked, nil); err != nil {
 			return nil, err
 		}
 		for key, object := range referenced {
-			objects[key], c.isMarked[key] = object, c.isMarked[key] || isKnownDamage(listed, object)
+			// No owner verifies or marks an object that only an inherited branch has.
+			_, isListed := objects[key]
+			isKnown := isKnownDamage(listed, object) || !isListed && slices.Contains(inherited, listed)
+			objects[key], c.isMarked[key] = object, c.isMarked[key] || isKnown
 		}
 	}
 	return objects, nil

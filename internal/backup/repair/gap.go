@@ -5,7 +5,6 @@ import (
 
 	"bilberry.dev/bilberry/internal/backup/compaction"
 	"bilberry.dev/bilberry/internal/backup/retention"
-	"bilberry.dev/bilberry/internal/backup/verify"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
@@ -41,8 +40,7 @@ func (r *Repairer) recoverGaps(ctx context.Context, offered *manifest.Manifest) 
 // listRetiredSources returns what the streams of gap have of missing.
 func (r *Repairer) listRetiredSources(ctx context.Context, gap manifest.Gap, missing chain.Range) (sources []recordSource, _ error) {
 	if gap.IsBehindUnusableObject() {
-		sources, err := r.listUnreachedSources(ctx, gap.FormerStreams[0])
-		return sources, verify.Findings{}.AddDamage(err)
+		return r.listUnreachedSources(ctx, gap.FormerStreams[0])
 	}
 	lostStream, _ := stream.ParseStreamOfKey(gap.Key)
 	for _, id := range append([]chain.StreamID{lostStream}, gap.FormerStreams...) {

@@ -30,9 +30,6 @@ const ownershipEpochStep = 1_000_000
 // commit replaces the former streams only after the last manifest that needs their packs.
 func (r *recovery) commit(ctx context.Context) error {
 	progress.Report(ctx, "writing manifests", 0, 0)
-	if err := r.storeUnreachedHistories(ctx); err != nil {
-		return err
-	}
 	err := parallel.ForEach(ctx, r.listTenants(), concurrency, func(ctx context.Context, t *tenant) error {
 		if err := r.writeManifest(ctx, t); err != nil {
 			return fmt.Errorf("recover tenant %q (%s): %w", t.name, t.id, err)
@@ -97,6 +94,11 @@ func (r *recovery) finishManifest(ctx context.Context, t *tenant) error {
 	}
 	if err := t.chain.writeRuns(ctx); err != nil {
 		return err
+	}
+	if t.chain.unreached != nil {
+		if err := r.storeBranch(ctx, t); err != nil {
+			return err
+		}
 	}
 	gap := r.planGap(t)
 	isShared := canShareSnapshot(m)

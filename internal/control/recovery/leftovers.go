@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"context"
+	"slices"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/parallel"
@@ -33,11 +34,34 @@ func (r *recovery) recordLeftovers(ctx context.Context) error {
 			mirrored.Tenants = append(mirrored.Tenants, t.id)
 		}
 	}
-	// The mirrored pieces of every other tenant are compacted.
-	if err := catalog.WriteLeftovers(ctx, r.store, mirrored); err != nil || len(mirrored.Tenants) > 0 {
+	if err := catalog.WriteLeftovers(ctx, r.store, mirrored); err != nil {
 		return err
 	}
-	replaced, err := garbage.ProveMirroredStreamsReplaced(ctx, r.store, clusterrecord.StateRecovering)
+	return r.deleteMirroredStreams(ctx)
+}
+
+// deleteMirroredStreams keeps the objects of the pieces that the recovery could not read, and all
+// objects unless the branches list those pieces completely. Every other piece is compacted.
+func (r *recovery) deleteMirroredStreams(ctx context.Context) error {
+	keptKeys := map[string]bool{}
+	for _, t := range r.tenants {
+		if t.next == nil {
+			continue
+		}
+		if gap, _ := findLastRecoveryGap(t.next); !slices.Contains(gap.FormerStreams, r.stream) {
+			continue
+		}
+		former, err := catalog.ReadUnreachedBranch(ctx, r.store, t.next, r.stream)
+		if former == nil || len(former.Mirror.Streams) > 0 {
+			return err
+		}
+		for _, piece := range former.Mirror.Unreached.Pieces {
+			for _, key := range piece.ListKeys() {
+				keptKeys[key] = true
+			}
+		}
+	}
+	replaced, err := garbage.ProveMirroredStreamsReplaced(ctx, r.store, clusterrecord.StateRecovering, keptKeys)
 	if err != nil {
 		return err
 	}

@@ -169,6 +169,8 @@
 //	                          those pieces (oldest owner first), the last `scrub` with its `started_at` and
 //	                          `damaged_object_count`, and the `branches`, each with its `revision` and `last`
 //	                          position. `missed_announcement` says that a followed tenant may lack periods.
+//	                          Only the branch of a shortened tenant has `unreached`: the stream of the `recovery`,
+//	                          and the `pieces` that it could not read. The others are in the branch's `remnants`.
 //
 // The id of a generation ends in `-undo` if its base is the state that an in-place restore replaced. Earlier
 // releases started that generation after the restore, and used no suffix.
@@ -219,8 +221,8 @@
 //	`generation`, `key`              The generation of `parent`, and the first pack that the lost log lacks.
 //	`distance`                       Format 5: 10^14 in place of 10^12, after `cluster recover`. `key` is then the
 //	                                 manifest's, or else the unusable object before which the tenant ends. In that
-//	                                 case `base` less `distance` is the last known txid, and the mirror index of
-//	                                 the one stream in `former_streams` locates the txids after `parent`.
+//	                                 case `base` less `distance` is the last known txid, and the branch whose
+//	                                 `unreached` names the stream in `former_streams` has the txids after `parent`.
 //	`recovered`                      Format 3: the last position after `parent` whose packs have returned.
 //	                                 Segments before the gap lead to it, and it restores; `base` does not follow
 //	                                 from it.

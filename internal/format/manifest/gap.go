@@ -44,7 +44,7 @@ type Gap struct {
 	// They restore, but Base does not follow from them.
 	Recovered chain.Position `json:"recovered,omitzero"`
 	// FormerStreams, besides the stream of Key, have packs with the published transactions after Parent.
-	// After `cluster recover` it has only the recovery's stream, whose mirror index locates them.
+	// After `cluster recover` it has only the recovery's stream, which identifies their branch. See Unreached.
 	FormerStreams []chain.StreamID `json:"former_streams,omitempty"`
 	// ClosedTime is that of the last of those transactions.
 	ClosedTime chain.Time `json:"closed_time,omitzero"`

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/format/mirrorindex"
 )
 
 // MirrorState marks a manifest that `store mirror` has written. Only mirrored pieces continue such a manifest.
@@ -21,6 +22,17 @@ type MirrorState struct {
 	Scrub MirrorScrub `json:"scrub,omitzero"`
 	// HasMissedAnnouncement is set for a followed tenant until a later manifest, which the source has announced, is readable.
 	HasMissedAnnouncement bool `json:"missed_announcement,omitempty"`
+	// Unreached is set only in the branch that `cluster recover` has made of a shortened tenant. No process rewrites that.
+	Unreached *Unreached `json:"unreached,omitempty"`
+}
+
+// Unreached marks the branch from which a Gap behind an unusable object is filled.
+// The SkippedData of the branch has the uncompacted transactions that the recovery could read.
+type Unreached struct {
+	// Recovery is the stream in Gap.FormerStreams.
+	Recovery chain.StreamID `json:"recovery"`
+	// Pieces locates the uncompacted transactions that it could not read.
+	Pieces []mirrorindex.Piece `json:"pieces,omitempty"`
 }
 
 // MayLackPeriods reports whether the mirrored commits after m.Compacted may follow a SourcePeriod that m does not have.
@@ -41,9 +53,13 @@ type Branch struct {
 	Last     chain.Position `json:"last"`
 }
 
-// HasExpired reports whether the horizon and the generations of m have passed each point of b.
+// HasExpired reports whether the horizon and the generations of m have passed each point of b, and each gap that b may fill.
 func (b Branch) HasExpired(m *Manifest) bool {
-	return m.IsTombstone() || b.Last.Time < m.Horizon.Time && b.Last.Txid < max(m.OldestBase().Txid, m.Horizon.Txid)
+	mayFillGap := slices.ContainsFunc(m.Gaps, func(gap Gap) bool {
+		_, isIncomplete := gap.FindUnrecoveredRange()
+		return isIncomplete && gap.IsBehindUnusableObject() && b.Last.Txid < gap.Base.Txid && m.Horizon.Time <= gap.Base.Time
+	})
+	return m.IsTombstone() || !mayFillGap && b.Last.Time < m.Horizon.Time && b.Last.Txid < max(m.OldestBase().Txid, m.Horizon.Txid)
 }
 
 // ListBranches returns the branches that m has inherited, and then those of its mirror.

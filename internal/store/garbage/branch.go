@@ -25,6 +25,7 @@ func ListBranchKeys(ctx context.Context, store objectstore.Store, m *manifest.Ma
 		}
 		former := stored.Manifest
 		all := manifest.Garbage{Archives: former.Archives, Generations: slices.Concat(former.Held, former.Recovered, former.Generations)}
+		all.Generations = append(all.Generations, manifest.Generation{Segments: former.SkippedData.Segments})
 		for keys, err := range listEntryKeys(ctx, store, all, nil) {
 			if err != nil {
 				return nil, err

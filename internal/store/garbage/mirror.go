@@ -27,13 +27,16 @@ func ProveMirroredPiecesUnreferenced(stored []mirrorindex.Garbage, cutoff chain.
 
 // ProveMirroredStreamsReplaced covers every mirrored stream of store, in which no manifest is a mirrored one any more.
 // state is that of the cluster record, which keeps mirror processes from writing one again.
-func ProveMirroredStreamsReplaced(ctx context.Context, store objectstore.Store, state clusterrecord.State) (deletion.Proof, error) {
+// It omits keptKeys.
+func ProveMirroredStreamsReplaced(
+	ctx context.Context, store objectstore.Store, state clusterrecord.State, keptKeys map[string]bool,
+) (deletion.Proof, error) {
 	var keys []string
 	for listed, err := range ListKeys(ctx, store, layout.MirrorIndex.FormatKey(), batchSize) {
 		if err != nil {
 			return deletion.Proof{}, err
 		}
-		keys = append(keys, listed...)
+		keys = append(keys, slices.DeleteFunc(listed, func(key string) bool { return keptKeys[key] })...)
 	}
 	if err := checkClusterState(ctx, store, state); err != nil {
 		return deletion.Proof{}, err
