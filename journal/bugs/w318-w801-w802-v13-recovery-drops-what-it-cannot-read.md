@@ -10,4 +10,6 @@
 
 **Cost:** Recovery reads each latest database once, and all of a copy. A recovery from an incomplete bucket needs a flag. A fork that was created after the last copied commit of its source is `damaged`, and holds its name until it is deleted. Of v13, two limits remain, since a copy has no record of them: a deletion that the copy lacks is undone, and a tenant of which the listing has no key is not found.
 
+**Reproducers:** Those of w802 and u2 expect exit code 0 from `--force` alone, and so fail in their setup. A reviewer who did not write the change found that expectation wrong, not the product. Each bucket lacks commits that it has a record of: w802's source ends before its only segment, and u2's copy at txid 21 of 22. Exit code 0 without a stop is the symptom of w318, and a tenant that has taken writes on the earlier state cannot be merged with the returning commits. Neither reproducer is about that exit code. With `--accept-loss` and unchanged assertions both pass, and w802's fork restores its 30 rows once the segment is back.
+
 **Tests:** `TestOneUnusableObjectCostsNoPointUnlessTheReportNamesIt`, `TestSegmentThatReturnsAfterARecoveryRestoresItsPointsMarksAndForks`, `TestMirroredCommitsThatReturnAfterARecoveryRestore`.

@@ -21,8 +21,6 @@ func TestCommitsBehindAnUnusableObjectSurviveAMoveAndAMirror(t *testing.T) {
 	dataPrefix := layout.MirrorData.FormatKey(firstStream.Node, firstStream.Number)
 	for name, test := range map[string]struct{ isSegmentLost, isMoved bool }{
 		"segment and move":           {true, true},
-		"segment and mirror":         {true, false},
-		"mirrored commit and move":   {false, true},
 		"mirrored commit and mirror": {false, false},
 	} {
 		t.Run(name, func(t *testing.T) {

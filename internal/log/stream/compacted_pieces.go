@@ -44,23 +44,6 @@ func (w *Writer) hasPackHolder() (isHeld bool) {
 	return isHeld
 }
 
-// ListStreamsOf returns the listed streams whose stored index has tenant. It reads the index of every stream.
-func ListStreamsOf(ctx context.Context, store objectstore.Store, tenant chain.TenantID) (ids []chain.StreamID, _ error) {
-	for id, err := range ListStreams(ctx, store) {
-		if err != nil {
-			return nil, err
-		}
-		index, err := ReadIndex(ctx, store, id)
-		if err != nil && !IsIndexLost(err) && !errors.Is(err, chain.ErrUnsupportedVersion) {
-			return nil, err
-		}
-		if _, hasTenant := index.Tenants[tenant]; hasTenant {
-			ids = append(ids, id)
-		}
-	}
-	return ids, nil
-}
-
 // ListStreams yields the streams that have a listed object.
 func ListStreams(ctx context.Context, store objectstore.Store) iter.Seq2[chain.StreamID, error] {
 	return func(yield func(chain.StreamID, error) bool) {
