@@ -90,11 +90,12 @@ func (c *tenantCheck) listObjects(ctx context.Context, m *manifest.Manifest) (ob
 			continue
 		}
 		former, err := catalog.ReadBranch(ctx, c, m.Tenant, branch.Revision)
-		if failure.IsDamage(err) {
+		switch {
+		case failure.IsDamage(err):
 			err = c.addBranchRecord(ctx, objects, m.Tenant, branch)
-		} else if err == nil && slices.Contains(m.Branches, branch) {
+		case err == nil && slices.Contains(m.Branches, branch):
 			inherited = append(inherited, former.Manifest)
-		} else if err == nil {
+		case err == nil:
 			manifests = append(manifests, former.Manifest)
 		}
 		if err != nil {
