@@ -136,7 +136,14 @@ func (s *Service) followNotices(ctx context.Context) {
 
 // eraseLateUploads deletes the objects of each purged tenant once more, when the store can no longer apply a
 // write that has timed out. The sweep of its stream does that for a pack.
+// The running node with the lowest id does it for the cluster.
 func (s *Service) eraseLateUploads(ctx context.Context) error {
+	self := s.Streams.Writer.ID().Node
+	if slices.ContainsFunc(s.Membership.ListActiveNodes(), func(node string) bool {
+		return node < self && s.Membership.IsRunning(ctx, node)
+	}) {
+		return nil
+	}
 	ids, err := catalog.ListPurgeNotices(ctx, s.Store, layout.NodePurgeNotice.FormatKey(anyNode))
 	for _, id := range ids {
 		tombstone, tenantErr := catalog.ReadVerified(ctx, s.Store, id)
