@@ -97,7 +97,8 @@ func TestClusterThatMissedTheFoundingDelayLosesNoCommit(t *testing.T) {
 		added := f.addTwoMachines()
 		f.waitUntilReady(added[0])
 		second, err := f.connect(added[0]).CreateTenant(f.ctx, name, adminapi.CreateRequest{})
-		if err == nil && second.ID != f.id {
+		require.NoError(t, err)
+		if second.ID != f.id {
 			err = errors.New("the name has a tenant in each of two clusters")
 		}
 		knownbug.ExpectFailure(t, "v9", "two clusters", err)
