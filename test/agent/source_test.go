@@ -281,6 +281,14 @@ func TestSecondAgentIsFenced(t *testing.T) {
 		firstAgent.stop()
 		d.commit(increment)
 		d.checkHistory()
+
+		require.NotContains(t, firstAgent.readLog(), "another agent has registered")
+		firstAgent.start()
+		firstAgent.waitForLog("another agent has registered")
+		for range 3 {
+			d.commit(increment)
+		}
+		d.checkHistory()
 	})
 }
 
