@@ -47,7 +47,7 @@ func TestIndexesThatEvaluateDifferentlyAreRebuilt(t *testing.T) {
 	} {
 		file := makeStockFile(t, `PRAGMA journal_mode=WAL; CREATE TABLE items (id INTEGER PRIMARY KEY, value, computed AS (value + 0));
 			INSERT INTO items VALUES (1, 1), (2, 2), (3, 3); CREATE INDEX by_value ON items `+index+";"+editSchema("+ 0", "+ 1"))
-		path, report, err := prepareInput(t, adminapi.FormatDatabase, file)
+		path, report, err := prepareInput(t, adminapi.FormatDatabase, file, adminapi.AllowMissingWAL)
 		require.NoError(t, err, name)
 		require.Equal(t, []string{"index_rebuilt"}, listCodes(report.Changes), name)
 		require.Equal(t, "ok\nwal", runStock(t, path, "PRAGMA integrity_check; PRAGMA journal_mode;"), name)
@@ -73,7 +73,7 @@ func TestContentThatCannotWorkIsRefused(t *testing.T) {
 func TestObjectsThatATenantCanHoldAreImportedAndReported(t *testing.T) {
 	for cause, script := range unusableObjects {
 		file := makeStockFile(t, "CREATE TABLE kept AS SELECT 7 value;"+script)
-		path, report, err := prepareInput(t, adminapi.FormatDatabase, file)
+		path, report, err := prepareInput(t, adminapi.FormatDatabase, file, selectWALOverrides(file)...)
 		require.NoError(t, err, cause)
 		require.Contains(t, fmt.Sprint(report.Differences), cause)
 		_, session := openTenant(t, path)

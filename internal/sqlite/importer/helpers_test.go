@@ -19,8 +19,7 @@ import (
 	"bilberry.dev/bilberry/internal/sqlite/importer"
 )
 
-// testOptions are those of the command for a named file, which has no -wal file.
-var testOptions = importer.Options{FS: vfs.OS, MemoryBytes: 64 << 20, Overrides: []adminapi.ImportOverride{adminapi.AllowMissingWAL}}
+var testOptions = importer.Options{FS: vfs.OS, MemoryBytes: 64 << 20}
 
 // runStock runs script in the sqlite3 shell, which is independent of the embedded library.
 func runStock(t *testing.T, path, script string) string {
@@ -41,6 +40,15 @@ func makeStockFile(t *testing.T, script string) []byte {
 	path := filepath.Join(t.TempDir(), "stock.db")
 	runStock(t, path, script)
 	return readFile(t, path)
+}
+
+// selectWALOverrides returns AllowMissingWAL only if the header of file has the write version of WAL mode.
+func selectWALOverrides(file []byte) []adminapi.ImportOverride {
+	const writeVersionOffset, walWriteVersion = 18, 2
+	if file[writeVersionOffset] != walWriteVersion {
+		return nil
+	}
+	return []adminapi.ImportOverride{adminapi.AllowMissingWAL}
 }
 
 // editSchema returns SQL that rewrites stored definitions, as if a program with other features had made them.
@@ -64,10 +72,11 @@ func writeFile(t *testing.T, content []byte) string {
 }
 
 // prepareInput also requires that no temporary file remains.
-func prepareInput(t *testing.T, format adminapi.ImportFormat, content []byte) (string, adminapi.ImportReport, error) {
+func prepareInput(t *testing.T, format adminapi.ImportFormat, content []byte, overrides ...adminapi.ImportOverride) (string, adminapi.ImportReport, error) {
 	t.Helper()
-	path := writeFile(t, content)
-	report, err := importer.PrepareDatabase(t.Context(), path, format, testOptions)
+	path, options := writeFile(t, content), testOptions
+	options.Overrides = overrides
+	report, err := importer.PrepareDatabase(t.Context(), path, format, options)
 	entries, listError := os.ReadDir(filepath.Dir(path))
 	require.NoError(t, listError)
 	require.Len(t, entries, 1)

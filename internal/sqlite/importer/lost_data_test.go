@@ -12,12 +12,11 @@ import (
 )
 
 func TestDatabaseInWALModeIsRefusedByDefault(t *testing.T) {
-	file, options := makeStockFile(t, "PRAGMA journal_mode=WAL; CREATE TABLE items (name)"), testOptions
-	options.Overrides = nil
-	_, err := importer.PrepareDatabase(t.Context(), writeFile(t, file), adminapi.FormatDatabase, options)
+	file := makeStockFile(t, "PRAGMA journal_mode=WAL; CREATE TABLE items (name)")
+	_, err := importer.PrepareDatabase(t.Context(), writeFile(t, file), adminapi.FormatDatabase, testOptions)
 	require.ErrorContains(t, err, "allow=missing_wal")
 
-	_, report, err := prepareInput(t, adminapi.FormatDatabase, file)
+	_, report, err := prepareInput(t, adminapi.FormatDatabase, file, adminapi.AllowMissingWAL)
 	require.NoError(t, err)
 	require.Contains(t, listCodes(report.Differences), "wal_not_imported")
 }

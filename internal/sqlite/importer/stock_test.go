@@ -73,6 +73,9 @@ func TestGeneratedInputsWorkAsInStockSQLite(t *testing.T) {
 			if bytes.Contains(input, []byte("INSERT INTO notes VALUES")) { // The trigger of its FTS5 index names its omitted rowids.
 				options.Overrides = []adminapi.ImportOverride{adminapi.AllowNewRowIDs}
 			}
+			if format == adminapi.FormatDatabase {
+				options.Overrides = append(options.Overrides, selectWALOverrides(input)...)
+			}
 			report, err := importer.PrepareDatabase(t.Context(), path, format, options)
 			require.NoError(t, err)
 			fixture, session := openTenant(t, path)
@@ -99,7 +102,7 @@ func TestUnsupportedFeaturesAreRefusedByName(t *testing.T) {
 			t.Parallel()
 			script, _ := generateScript(rand.New(rand.NewPCG(uint64(seed), 1)))
 			file := makeStockFile(t, script+unsupportedFeatures[cause])
-			_, _, err := prepareInput(t, adminapi.FormatDatabase, file)
+			_, _, err := prepareInput(t, adminapi.FormatDatabase, file, selectWALOverrides(file)...)
 			requireRefusal(t, err, cause)
 			if cause == "collation of_key" {
 				return // Newer shells exit with an error instead of dumping that table.
