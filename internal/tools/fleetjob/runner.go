@@ -136,10 +136,10 @@ func (r *Runner) getChangeState() State {
 
 func isTransient(err error) bool {
 	code := failure.CodeOf(err)
-	return code == failure.Unavailable || code == failure.OutcomeUnknown || code == failure.RateLimited
+	return code == failure.Unavailable || code == failure.OutcomeUnknown || code == failure.RateLimited || code == failure.BacklogFull
 }
 
-// retryCall repeats call, which must be idempotent, while a node or a reply is lost.
+// retryCall repeats call, which must be idempotent, while a node or a reply is lost, or the node is overloaded.
 func retryCall[Value any](ctx context.Context, r *Runner, call func(*client.Client) (Value, error)) (Value, error) {
 	intervals, answerCount := backoff.NewExponentialBackOff(), r.answerCount.Load()
 	intervals.InitialInterval, intervals.MaxInterval = maxRetryInterval/20, maxRetryInterval
