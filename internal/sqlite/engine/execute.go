@@ -87,6 +87,10 @@ func (e *execution) runStatement(ctx context.Context) error {
 // execute runs the statement under ctx, which has the query timeout.
 func (e *execution) execute(ctx context.Context) error {
 	s := e.session
+	if s.takeExpectsRollback() && e.effect == EffectRollback && e.parseTransactionEnd() {
+		s.failure.recordCompiled(e.effect)
+		return e.finishWithoutSQLite()
+	}
 	if s.isAborted() {
 		return e.executeInAbortedTransaction()
 	}

@@ -76,11 +76,23 @@ func NewAbortedCommitError(cause error) error {
 	return newError(CodeTransactionAborted, "the transaction was rolled back instead of committed; repeat the transaction (cause: %v)", cause)
 }
 
+// takeExpectsRollback returns and clears s.expectsRollback, which applies to one statement.
+func (s *Session) takeExpectsRollback() bool {
+	wasSet := s.expectsRollback
+	s.expectsRollback = false
+	return wasSet
+}
+
+// parseTransactionEnd reports whether the statement is a well-formed COMMIT or ROLLBACK, and then sets e.tail.
+func (e *execution) parseTransactionEnd() bool {
+	tail, isEnd := cutTransactionEnd(e.statement.SQL)
+	return isEnd && e.setTail(tail) == nil && len(e.statement.Arguments)+len(e.statement.NamedArguments) == 0
+}
+
 // executeInAbortedTransaction replaces the execution of a statement while the session has failureAborted.
 func (e *execution) executeInAbortedTransaction() error {
 	s := e.session
-	tail, isEnd := cutTransactionEnd(e.statement.SQL)
-	if !isEnd || e.setTail(tail) != nil || len(e.statement.Arguments)+len(e.statement.NamedArguments) > 0 {
+	if !e.parseTransactionEnd() {
 		if s.failure.isUnreported {
 			s.failure.isUnreported = false
 			return s.failure.cause

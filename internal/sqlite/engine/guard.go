@@ -29,6 +29,7 @@ func (s *Session) runGuarded(requestContext context.Context, effect Effect, acti
 	}
 	s.queryTimeout = timeout
 	wasOpen, previousCounters := s.transaction.isOpen, s.counters
+	wasAborted := s.isAborted()
 	s.startTask(ctx)
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
@@ -44,6 +45,9 @@ func (s *Session) runGuarded(requestContext context.Context, effect Effect, acti
 		}
 		if s.updateState(effect, err); err != nil {
 			s.failure.recordError(err, effect, wasOpen, s.transaction.isOpen)
+			if effect == EffectCommit && (wasOpen || wasAborted) && !s.transaction.isOpen && !s.isAborted() {
+				s.expectsRollback = true
+			}
 		}
 	}()
 	return s.settleStatement(requestContext, effect, s.runWatched(ctx, action))

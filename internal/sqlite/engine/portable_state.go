@@ -9,8 +9,11 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 )
 
-// A session is portable while its only state is its counters and its settings. That state is small and
+// A session is portable while its only state is its counters, its settings and expectsRollback. That state is small and
 // gives no access that SQL does not, so a client may keep it, and continue on a new session of any node.
+
+// expectsRollbackSuffix ends the state of a session with expectsRollback. Earlier releases ignore it.
+const expectsRollbackSuffix = 1
 
 func (s *Session) isPortable() bool { return !s.holdsState() && s.failure.kind == failureNone }
 
@@ -34,6 +37,9 @@ func (s *Session) AppendState(buffer []byte) (_ []byte, isPortable bool) {
 		for _, text := range []string{name, value} {
 			buffer = append(binary.AppendUvarint(buffer, uint64(len(text))), text...)
 		}
+	}
+	if s.expectsRollback {
+		buffer = append(buffer, expectsRollbackSuffix)
 	}
 	return buffer, true
 }
@@ -68,6 +74,7 @@ func (s *Session) RestoreState(state []byte) (isDatabaseUnchanged bool, _ error)
 		}
 		s.recordSetting(name, value)
 	}
+	s.expectsRollback = decoder.Len() > 0 && decoder.ReadUvarint() == expectsRollbackSuffix
 	return s.confirmedTxid == s.database.store.Position().Txid, decoder.Err()
 }
 

@@ -49,6 +49,9 @@ type Session struct {
 	hasLostState    bool // it was not portable when it was closed
 	// hasLostConnectionState is set if that state would have outlasted the transaction.
 	hasLostConnectionState bool
+	// expectsRollback is set if the latest statement was a COMMIT that failed and ended its transaction.
+	// A client cannot tell that from a COMMIT that left it open, so a ROLLBACK then succeeds without effect.
+	expectsRollback bool
 }
 
 // transactionState describes an explicit transaction. The zero value is autocommit mode.
