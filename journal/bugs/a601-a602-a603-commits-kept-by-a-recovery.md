@@ -10,4 +10,6 @@
 
 **Cost:** A recovery that accepts a loss writes the tail of each shortened tenant once. The branch is one object, whereas the index had two copies. `store repair` still exits with 5 for the accepted object, as for every loss that it cannot repair.
 
+**Still open (a602):** A corrupt or unreadable object stays in `mirror-streams/`, and the purge of a tenant in it fails until it is deleted. `TestPurgeSucceedsAfterARecoveryHasAcceptedACorruptMirroredObject` expects that failure for a corrupt one.
+
 **Tests:** `TestCommitsBehindAnUnusableObjectSurviveAMoveAndAMirror`, `TestRecoveryKeepsOnlyTheMirroredObjectsThatItCannotRead`.

@@ -142,7 +142,7 @@ func TestCopyWithOutdatedRecordsGivesEachNameToItsNewestTenant(t *testing.T) {
 	}))
 	f.destroyCluster()
 
-	report := f.recoverIncompleteTarget()
+	report := f.recoverAcceptingLoss()
 	assert.Equal(t, recovery.StateDeleted, findTenant(report, former).State)
 	assert.Equal(t, recovery.TenantReport{Name: "absent", ID: absent, State: recovery.StateAbsent}, findTenant(report, absent))
 	f.startRecoveredCluster(1, nil)
@@ -177,7 +177,7 @@ func TestCopyWithoutAMiddlePackContinuesAtALaterSnapshotOrBeforeThatPack(t *test
 	}))
 	f.destroyCluster()
 
-	report := f.recoverIncompleteTarget()
+	report := f.recoverAcceptingLoss()
 	require.Equal(t, beforeLoss.Txid, findTenant(report, truncated).LastTxid)
 	require.Equal(t, last.Txid, findTenant(report, snapshotted).LastTxid)
 	f.startRecoveredCluster(1, nil)
@@ -241,7 +241,7 @@ func TestDamagedTenantGetsAnOwnerAndCanBeDeleted(t *testing.T) {
 	f.copyObjectsExcept("streams/", layout.Snapshot.FormatKey(id), layout.Segment.FormatKey(id))
 	f.destroyCluster()
 
-	require.Equal(t, recovery.StateDamaged, findTenant(f.recoverIncompleteTarget(), id).State)
+	require.Equal(t, recovery.StateDamaged, findTenant(f.recoverAcceptingLoss(), id).State)
 	f.startRecoveredCluster(1, nil)
 	f.waitUntil(func() error {
 		health, err := f.admin.GetHealth(t.Context())

@@ -204,7 +204,7 @@ func TestEveryTenantIsAnExactPrefixInACopyThatWasListedAndFetchedUnderLoad(t *te
 	f.copyObjects(f.listSourceKeys())
 	destroyCluster()
 
-	report := f.recoverIncompleteTarget()
+	report := f.recoverAcceptingLoss()
 	f.startRecoveredCluster(3, nil)
 	f.requireExactPrefixes(report)
 }

@@ -234,7 +234,7 @@ func TestCopyWithoutAnyVersionOfAnArchiveOrItsFirstSnapshotLosesOnlyTheArchivedR
 	f.copyObjectsExcept("streams/", catalog.ArchivePrefix(id), firstSnapshot)
 	f.destroyCluster()
 
-	tenant := findTenant(f.recoverIncompleteTarget(), id)
+	tenant := findTenant(f.recoverAcceptingLoss(), id)
 	require.Len(t, tenant.Lost, 1)
 	assert.LessOrEqual(t, tenant.Lost[0].ToTxid, archive.Last.Txid)
 	f.startRecoveredCluster(1, nil)

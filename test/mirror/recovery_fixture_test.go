@@ -31,8 +31,21 @@ func (f *fixture) recoverTarget() recovery.Report {
 	return report
 }
 
-// recoverIncompleteTarget accepts the loss of any object that the target lacks.
+// recoverIncompleteTarget requires that the recovery fails without --accept-loss, and lists unusable objects with and without it.
 func (f *fixture) recoverIncompleteTarget() recovery.Report {
+	f.t.Helper()
+	refused, err := f.tryRecover("--force")
+	require.ErrorContains(f.t, err, "add --accept-loss")
+	require.Empty(f.t, refused.ClusterID)
+	require.NotEmpty(f.t, refused.UnusableObjects)
+	require.Equal(f.t, refused.UnusableObjects[0].Key, failure.From(err).Key)
+	report := f.recoverAcceptingLoss()
+	require.NotEmpty(f.t, report.UnusableObjects)
+	return report
+}
+
+// recoverAcceptingLoss passes --accept-loss, and succeeds whether or not the target has unusable objects.
+func (f *fixture) recoverAcceptingLoss() recovery.Report {
 	f.t.Helper()
 	report, err := f.tryRecover("--force", "--accept-loss")
 	require.NoError(f.t, err)

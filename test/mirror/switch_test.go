@@ -89,7 +89,7 @@ func TestCopyWithoutTheSnapshotsAfterASwitchContinuesFromTheStateThatHasAPath(t 
 			if lacksTarget {
 				expected = mistake
 			}
-			recovered := findTenant(f.recoverIncompleteTarget(), id)
+			recovered := findTenant(f.recoverAcceptingLoss(), id)
 			require.Equal(t, expected.Txid, recovered.LastTxid)
 			f.startRecoveredCluster(1, nil)
 			f.requireContinuation(recovered, expected)
@@ -125,7 +125,7 @@ func TestCopyWithoutArchivesThatEndBeforeASwitchListsItsLosses(t *testing.T) {
 				}
 			})
 
-			recovered := findTenant(f.recoverIncompleteTarget(), id)
+			recovered := findTenant(f.recoverAcceptingLoss(), id)
 			require.Equal(t, last.Txid, recovered.LastTxid)
 			f.requireRestore(target, "shop", selectTxid(target)...)
 			f.requireReportedLosses(recovered)
