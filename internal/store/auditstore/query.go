@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"sort"
@@ -19,6 +20,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/store/register"
 )
 
 const (
@@ -50,6 +52,11 @@ type pageReader struct {
 	hasMore          bool
 	damagedKeys      []string
 	hasMissingObject bool
+	// missingKeys has the objects that a read has found missing, in this listing or an earlier one.
+	missingKeys map[string]bool
+	// removedKeys has those that were missing before the read of an inventory that accounts for their removal.
+	// That inventory has the result of any merge of theirs.
+	removedKeys map[string]bool
 }
 
 // ReadPage returns up to limit records of query that follow cursor, which is empty for the first page.
@@ -70,8 +77,12 @@ func ReadPage(ctx context.Context, store Store, query adminapi.AuditQuery, curso
 			after = position{chain.Time(nanoseconds), id}
 		}
 	}
+	missingKeys := map[string]bool{}
 	for listingCount := 1; ; listingCount++ {
-		reader := pageReader{store: store, query: query, after: after, endTime: endTime, limit: limit, largeReads: make(chan struct{}, readConcurrency)}
+		reader := pageReader{
+			store: store, query: query, after: after, endTime: endTime, limit: limit,
+			largeReads: make(chan struct{}, readConcurrency), missingKeys: missingKeys,
+		}
 		page, err := reader.readPage(ctx)
 		// A merge has moved the records of a missing object.
 		if err != nil || !reader.hasMissingObject || listingCount == maxListingCount {
@@ -97,11 +108,16 @@ func (p position) formatCursor() string { return fmt.Sprintf("%d_%s", int64(p.ti
 
 func (r *pageReader) listCandidates(ctx context.Context) ([]object, error) {
 	// The inventory is first, so that the listing has the result of any merge that removes one of its objects.
-	candidates, err := readInventory(ctx, r.store)
+	stored, _, err := decodeInventory(register.Read(ctx, r.store, r.store.getInventoryKey()))
 	if err != nil {
 		return nil, err
 	}
+	candidates := r.store.parseKeys(stored.Keys)
 	isKnown := indexKeys(candidates)
+	r.removedKeys = map[string]bool{}
+	for _, missing := range r.store.parseKeys(slices.Collect(maps.Keys(r.missingKeys))) {
+		r.removedKeys[missing.key] = !isKnown[missing.key] && missing.lastTime <= stored.RemovedThrough[missing.level]
+	}
 	for level := range levelCount {
 		prefix := r.store.Kind.FormatKey(level)
 		listed, err := listObjects(ctx, r.store, prefix, fmt.Sprintf("%s%019d", prefix, int64(r.after.time)))
@@ -152,8 +168,7 @@ func (r *pageReader) collectRecords(ctx context.Context, candidate object) error
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if failure.IsDamage(err) {
-		r.damagedKeys = append(r.damagedKeys, r.store.BucketKey(candidate.key))
-		r.hasMissingObject = r.hasMissingObject || failure.CodeOf(err) == failure.ObjectMissing
+		r.recordDamage(candidate, err)
 		return nil
 	}
 	if r.hasMore {
@@ -171,6 +186,17 @@ func (r *pageReader) collectRecords(ctx context.Context, candidate object) error
 		byteCount += len(next.line)
 	}
 	return err
+}
+
+// recordDamage adds candidate to damagedKeys, unless a stale listing has named it after its removal. The caller holds mutex.
+func (r *pageReader) recordDamage(candidate object, err error) {
+	if failure.CodeOf(err) == failure.ObjectMissing {
+		if r.removedKeys[candidate.key] {
+			return
+		}
+		r.hasMissingObject, r.missingKeys[candidate.key] = true, true
+	}
+	r.damagedKeys = append(r.damagedKeys, r.store.BucketKey(candidate.key))
 }
 
 // readMatches returns the first matching records of candidate, one more than a page has.

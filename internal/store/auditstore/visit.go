@@ -18,7 +18,7 @@ func VisitRecords(
 ) (damagedKeys []string, _ error) {
 	reader := pageReader{
 		store: store, query: query, after: position{time: convertTime(query.FromTime, 0)}, endTime: convertTime(query.ToTime, math.MaxInt64),
-		limit: math.MaxInt, largeReads: make(chan struct{}, readConcurrency),
+		limit: math.MaxInt, largeReads: make(chan struct{}, readConcurrency), missingKeys: map[string]bool{},
 	}
 	var readKeys, visited sync.Map
 	visitObject := func(ctx context.Context, candidate object) error {
@@ -29,8 +29,7 @@ func VisitRecords(
 		if failure.IsDamage(err) {
 			reader.mutex.Lock()
 			defer reader.mutex.Unlock()
-			damagedKeys = append(damagedKeys, store.BucketKey(candidate.key))
-			reader.hasMissingObject = reader.hasMissingObject || failure.CodeOf(err) == failure.ObjectMissing
+			reader.recordDamage(candidate, err)
 			return nil
 		}
 		readKeys.Store(candidate.key, nil)
@@ -42,14 +41,14 @@ func VisitRecords(
 		return err
 	}
 	for listingCount := 1; ; listingCount++ {
-		damagedKeys, reader.hasMissingObject = nil, false
+		reader.damagedKeys, reader.hasMissingObject = nil, false
 		candidates, err := reader.listCandidates(ctx)
 		if err == nil {
 			err = parallel.ForEach(ctx, candidates, 2*readConcurrency, visitObject)
 		}
 		// A merge has moved the records of a missing object.
 		if err != nil || !reader.hasMissingObject || listingCount == maxListingCount {
-			return slices.Sorted(slices.Values(damagedKeys)), err
+			return slices.Sorted(slices.Values(reader.damagedKeys)), err
 		}
 	}
 }
