@@ -15,7 +15,8 @@ import (
 func TestBlockWritesReachesForksInAFormerQuota(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createTenant(1)
-		customer, err := f.admin.ForkTenant(f.ctx, name, "customer", chain.Point{})
+		f.requireSuccess(f.admin.ForkTenant(f.ctx, name, "customer", chain.Point{}))
+		customer, err := f.admin.CreateToken(f.ctx, "customer", adminapi.TokenRequest{Access: adminapi.AccessOwner, ExpiresIn: "1h"})
 		require.NoError(f.t, err)
 		staging := f.forkWithToken(f.NewClient(f.Machines[0], customer.Token), "customer", "staging")
 		f.forkWithToken(staging, "staging", "preview")
