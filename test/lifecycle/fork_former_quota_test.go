@@ -15,6 +15,7 @@ import (
 func TestBlockWritesReachesForksInAFormerQuota(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createTenant(1)
+		f.setLimits(name, adminapi.TenantSettings{MaxForkCount: new(1000)})
 		f.requireSuccess(f.admin.ForkTenant(f.ctx, name, "customer", chain.Point{}))
 		customer, err := f.admin.CreateToken(f.ctx, "customer", adminapi.TokenRequest{Access: adminapi.AccessOwner, ExpiresIn: "1h"})
 		require.NoError(f.t, err)
