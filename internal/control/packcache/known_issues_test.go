@@ -23,7 +23,8 @@ import (
 
 const testTenantCount, testPackCount, testPatchBytes = 100, 10, 1024
 
-// writeAbandonedStream stores testPackCount packs with a piece of each of testTenantCount tenants.
+// writeAbandonedStream stores testPackCount commits of each of testTenantCount tenants. They lie in testPackCount
+// packs, or in one more if the writer starts an upload between two appends.
 func writeAbandonedStream(t *testing.T, store *memstore.Store, id chain.StreamID) {
 	writer, err := stream.OpenEpoch(t.Context(), store, id, 1, nil)
 	require.NoError(t, err)
@@ -53,8 +54,9 @@ func writeAbandonedStream(t *testing.T, store *memstore.Store, id chain.StreamID
 	require.NoError(t, stream.Abandon(t.Context(), store, id, 1))
 }
 
-// countPackReads returns the store requests with which concurrent claims read every piece of id.
-func countPackReads(t *testing.T, store *memstore.Store, id chain.StreamID, cacheBytes int64) int64 {
+// countPackReads returns the store requests with which concurrent claims read every piece of id, and the
+// number of packs that hold the pieces.
+func countPackReads(t *testing.T, store *memstore.Store, id chain.StreamID, cacheBytes int64) (requestCount, packCount int) {
 	cache := New(store, nil, blockcache.New(cacheBytes))
 	index, err := cache.ReadAbandonedIndex(t.Context(), id)
 	require.NoError(t, err)
@@ -66,7 +68,11 @@ func countPackReads(t *testing.T, store *memstore.Store, id chain.StreamID, cach
 		return apply()
 	})
 	var claims sync.WaitGroup
+	packKeys := map[string]bool{}
 	for _, tenant := range index.Tenants {
+		for _, current := range tenant.Pieces {
+			packKeys[current.Pack.Key(id)] = true
+		}
 		claims.Go(func() {
 			for _, current := range tenant.Pieces {
 				assert.NoError(t, cache.ReadRange(t.Context(), current.Pack.Key(id), current.Offset, make([]byte, current.Length)))
@@ -74,7 +80,7 @@ func countPackReads(t *testing.T, store *memstore.Store, id chain.StreamID, cach
 		})
 	}
 	claims.Wait()
-	return readCount.Load()
+	return int(readCount.Load()), len(packKeys)
 }
 
 func TestClaimsReadEachPackAFewTimesIfThePiecesExceedTheCache(t *testing.T) {
@@ -82,11 +88,12 @@ func TestClaimsReadEachPackAFewTimesIfThePiecesExceedTheCache(t *testing.T) {
 		const totalBytes, maxReadCount = testTenantCount * testPackCount * testPatchBytes, 10 * testPackCount
 		store, id := memstore.New(), chain.StreamID{Node: "node", Number: 1}
 		writeAbandonedStream(t, store, id)
-		require.EqualValues(t, testPackCount, countPackReads(t, store, id, 16*totalBytes))
+		readCount, packCount := countPackReads(t, store, id, 16*totalBytes)
+		require.Equal(t, packCount, readCount)
 		var violation error
-		if readCount := countPackReads(t, store, id, 2*totalBytes); readCount > maxReadCount {
-			violation = fmt.Errorf("the claims make %d reads of %d packs", readCount, testPackCount)
+		if readCount, _ := countPackReads(t, store, id, 2*totalBytes); readCount > maxReadCount {
+			violation = fmt.Errorf("the claims make %d reads of %d packs", readCount, packCount)
 		}
-		knownbug.ExpectFailure(t, "w405", `make \d{3} reads of 10 packs`, violation)
+		knownbug.ExpectFailure(t, "w405", `make \d{3} reads of 1[01] packs`, violation)
 	})
 }
