@@ -17,3 +17,15 @@ Each cell is old, then new.
 The fork is the clear loss. It now writes the name's holder and clears `pending_name` before it answers. Clearing it afterwards would let a crash delete an acknowledged fork. Overlapping the holder's write with the binding was not tried.
 
 The write requests rose in every run; the empty packs of idle nodes are the likely cause. Lag was higher on two machines of three, with the same median; we did not find out whether that is chance. No change was measured alone.
+
+## The fixes of format 6
+
+We compared dbd7b3a6 with ba8517e9 on 32 cores, in three alternating runs of 20 s at a size scale of 0.1.
+
+| Measure | dbd7b3a6 | ba8517e9 |
+|-|-|-|
+| Lag on one server, s | 0.42 to 0.51 | 0.41 to 0.51 |
+| Lag of the agent, s | 0.54 to 0.57 | 0.58 to 0.73 |
+| CPU time of the whole run, s | 365 to 381 | 352 to 395 |
+
+The cause of the agent's higher lag is not known. Fork latency, the pause of a move and the time of a recovery were not measured.
