@@ -227,7 +227,7 @@ func (c *creation) commitCreation(ctx context.Context) error {
 	if err != nil {
 		return action.MarkOutcomeUnknown(err)
 	}
-	c.tenant.backup.Store(tenantBackup)
+	c.tenant.setBackup(tenantBackup)
 	c.tenant.startFeed()
 	c.tenant.usage.MarkChanged()
 	c.tenant.host.registry.changes.recordChange(c.tenant.id)

@@ -59,7 +59,7 @@ func (l *load) loadTenant(ctx context.Context) (lifecycle.Event, error) {
 	tenant.loadPendingRewrites(current)
 	// Adopt starts jobs. One that opened the files without the manifest would skip the check of their role.
 	tenant.database.filesMutex.Lock()
-	tenant.backup.Store(shared.Backups.Adopt(l.current, source{tenant}))
+	tenant.setBackup(shared.Backups.Adopt(l.current, source{tenant}))
 	tenant.database.filesMutex.Unlock()
 	tenant.startFeed()
 	shared.registry.changes.recordChange(current.Tenant)

@@ -136,12 +136,18 @@ func (s source) VerifyLocal(ctx context.Context) error {
 }
 
 func (s source) CheckName(ctx context.Context, bound chain.TenantID) (isRepaired bool, err error) {
+	if err := s.waitForBackup(ctx); err != nil {
+		return false, err
+	}
 	return nameBinder{executor: s.executor}.checkName(ctx, s.Tenant, bound)
 }
 
 func (s source) OnOwnershipLost() { s.requestUnload(lifecycle.OwnershipLost) }
 
 func (s source) OnExpired() {
+	if s.waitForBackup(s.host.tasks.Context()) != nil {
+		return
+	}
 	if s.getBackup().Manifest().GetState() == manifest.Expired {
 		s.startNameMarkerUpdate()
 		s.requestUnload(lifecycle.ExpiryFinished)
@@ -155,7 +161,9 @@ func (s source) requestUnload(cause lifecycle.EventKind) {
 }
 
 func (s source) CompactAncestors(ctx context.Context) {
-	s.host.forks.CompactAncestors(ctx, s.getBackup().Manifest())
+	if s.waitForBackup(ctx) == nil {
+		s.host.forks.CompactAncestors(ctx, s.getBackup().Manifest())
+	}
 }
 
 func (s source) RequestPinCheck(ctx context.Context, id chain.TenantID) {

@@ -35,7 +35,9 @@ type Tenant struct {
 	deletionLogLimit atomic.Int64
 	// backup is set before the tenant serves a request, but its jobs may start earlier.
 	backup atomic.Pointer[backup.Tenant]
-	feed   atomic.Pointer[follow.Feed]
+	// backupSet is closed once backup is set.
+	backupSet chan struct{}
+	feed      atomic.Pointer[follow.Feed]
 
 	requests  *requestGate
 	database  *database
@@ -66,7 +68,7 @@ type Tenant struct {
 func newTenant(owner *executor, name string) *Tenant {
 	tenant := &Tenant{
 		host: owner.host, executor: owner, id: owner.id, name: name, log: owner.local.getLog(),
-		requests: &requestGate{name: name}, share: owner.local.ReadShare(),
+		requests: &requestGate{name: name}, share: owner.local.ReadShare(), backupSet: make(chan struct{}),
 	}
 	tenant.database = &database{executor: owner, name: name, share: tenant.share, getBackup: tenant.getBackup}
 	tenant.retention = &logRetention{executor: owner, log: tenant.log, database: tenant.database}
@@ -80,6 +82,24 @@ func newTenant(owner *executor, name string) *Tenant {
 func (t *Tenant) ID() chain.TenantID { return t.id }
 
 func (t *Tenant) getBackup() *backup.Tenant { return t.backup.Load() }
+
+func (t *Tenant) setBackup(tenantBackup *backup.Tenant) {
+	t.backup.Store(tenantBackup)
+	close(t.backupSet)
+}
+
+// waitForBackup is for the backup's jobs, which start before Service.Adopt or Service.Create has returned.
+func (t *Tenant) waitForBackup(ctx context.Context) error {
+	if t.getBackup() != nil {
+		return nil
+	}
+	select {
+	case <-t.backupSet:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
 
 func (t *Tenant) getProtection() lifecycle.Protection {
 	return action.GetProtection(t.getBackup().Manifest())
